@@ -21,6 +21,17 @@ def most_jobs(bench: Bench) -> Figures:
                 **flatten({name: figures_of(measured) for name, measured in scenes.items()})}
 
 
+def most_errands(bench: Bench) -> Figures:
+    """A default night of 1,000 jobs on MinIO, whose rolling rescan runs beside it: 10 million files, 1% changed."""
+    with dated_site(bench, 10_000_000) as site:
+        site.backup(judge=False)
+        site.watches_memory = True
+        summary = site.night(bench.scaled(100_000), "--jobs", bench.scaled(1000), "--walkers", 1)
+        assert any(stage["name"] == "sweep" for stage in summary["stages"]), "it has sent no errands"
+        site.judge()
+        return {"leads": summary["leads"], **figures_of(site.last_night), "cpu_s": summary["cpu_s"]}
+
+
 def most_files(bench: Bench) -> Figures:
     """The time and memory of 300 million files: a full run, a night that changes 1%, a prune and a check."""
     with bench.site(300_000_000) as site:
@@ -51,4 +62,4 @@ def most_nights(bench: Bench) -> Figures:
                     "first_prune": prunes[0], "last_prune": prunes[-1]})
 
 
-BENCHMARKS = (most_jobs, most_files, most_nights)
+BENCHMARKS = (most_jobs, most_errands, most_files, most_nights)

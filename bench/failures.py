@@ -13,6 +13,7 @@ from harness import Bench, Figures, Sheaf, Simfs, run
 from rates import in_memory
 
 from cluster import Hosts
+from gates import open_gate
 from programs import BIN
 from servers import Etcd, Minio, Server
 
@@ -25,13 +26,15 @@ WALKERS = ("--jobs", 1, "--walkers", 4, "--listen", "127.0.0.1")
 class Scene:
     """Four commands stand for four machines. The store is four members of MinIO, and the ledger three of etcd."""
 
-    def __init__(self, bench: Bench, started: contextlib.ExitStack) -> None:
-        folder = started.enter_context(in_memory())
+    def __init__(self, bench: Bench, started: contextlib.ExitStack, gated: bool = False,
+                 at_start: Callable[["Scene"], None] | None = None) -> None:
+        self.started = started
+        self.folder = folder = started.enter_context(in_memory())
         hosts = Hosts(folder.name, 4)
         started.callback(hosts.destroy)
         hosts.create()
         self.client = hosts.prefix("source")
-        addresses = [f"{hosts.address(host)}:9000" for host in hosts.jobs]
+        self.addresses = addresses = [f"{hosts.address(host)}:9000" for host in hosts.jobs]
         env = {"MINIO_HOSTS": " ".join(map(hosts.address, hosts.jobs)), "HOME": str(folder)}
         (folder / "drive").mkdir()
         # Each member sees a drive of its own at the one path.
@@ -46,11 +49,18 @@ class Scene:
         self.source = Simfs(folder / "simfs", "--files", bench.scaled(6000), "--sizes", "real", "--oss", 8,
                             "--oss-rate", RATE, prefix=self.client)
         started.callback(self.source.stop)
+        self.gates = [started.enter_context(open_gate(f"{hosts.name}-{host}", address))
+                      for host, address in zip(hosts.jobs, addresses) if gated]
+        addresses = [gate.address for gate in self.gates] or addresses
         keys = {"AWS_ACCESS_KEY_ID": Minio.USER, "AWS_SECRET_ACCESS_KEY": Minio.SECRET}
         repo = Sheaf(folder, f"s3:http://{','.join(addresses)}/sheaf/repo", keys, self.client)
         started.callback(repo.stop)
         repo("init", "--ledger", self.etcd.location)
         self.simfs = partial(run, *self.client, BIN / "simfs", env=repo.env)
+        if at_start:
+            started.enter_context(ThreadPoolExecutor(1)).submit(at_start, self)
+            time.sleep(1)
+        self.began = time.monotonic()
         self.lead = repo.start("backup", self.source, *WALKERS)
         self.lead.wait_for("progress")
         self.joiners = [repo.start("join", *WALKERS) for _ in range(3)]
@@ -73,6 +83,15 @@ def freeze(send: Callable[[int], None]) -> None:
     for_a_while(partial(send, signal.SIGSTOP), partial(send, signal.SIGCONT))
 
 
+def starve(send: Callable[[int], None]) -> None:
+    """It runs for a tenth of the time."""
+    for _ in range(10 * FAULT_SECONDS):
+        send(signal.SIGSTOP)
+        time.sleep(0.09)
+        send(signal.SIGCONT)
+        time.sleep(0.01)
+
+
 def restart(*servers: Server) -> None:
     for_a_while(lambda: list(map(Server.stop, servers)), lambda: list(map(Server.start, servers)))
 
@@ -88,10 +107,12 @@ FAULTS: dict[str, Callable[[Scene], None]] = {
     "job": lambda scene: os.kill(scene.joiners[0].pids("job")[0], signal.SIGKILL),
     "machine": lambda scene: freeze(scene.joiners[0].signal_all),
     "lead": lambda scene: freeze(scene.lead.signal_all),
+    "machine_slow": lambda scene: starve(partial(os.killpg, scene.joiners[0].process.pid)),
     "data_down": lambda scene: restart_source(scene, "oss1"),
     "metadata_down": lambda scene: restart_source(scene, "mds1"),
     "data_slow": lambda scene: for_a_while(*(scene.set("oss1", "--oss-rate", rate) for rate in (RATE // 10, RATE))),
     "metadata_slow": lambda scene: for_a_while(*(scene.set("mds1", "--latency-us", us) for us in (1500, 150))),
+    "metadata_stalls": lambda scene: for_a_while(*(scene.set("mds1", "--latency-us", us) for us in (300_000, 150))),
     "etcd_leader": lambda scene: restart(scene.etcd_leader()),
     "etcd": lambda scene: restart(*scene.etcd.members),
     "member": lambda scene: restart(scene.members[-1]),
@@ -99,9 +120,9 @@ FAULTS: dict[str, Callable[[Scene], None]] = {
 }
 
 
-def seconds_with(bench: Bench, fault: Callable[[Scene], None]) -> float:
+def seconds_with(bench: Bench, fault: Callable[[Scene], None], gated: bool = False) -> float:
     with contextlib.ExitStack() as started:
-        scene = Scene(bench, started)
+        scene = Scene(bench, started, gated)
         scene.lead.wait_for("progress", lambda line: bool(line["seconds"] > 5))
         fault(scene)
         seconds: float = scene.lead.wait().summary["seconds"]

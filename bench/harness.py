@@ -145,9 +145,9 @@ class Bench:
             shutil.rmtree(folder, ignore_errors=True)
 
     @contextlib.contextmanager
-    def cluster(self, *options: object, mds: int = 16) -> Iterator[Simfs]:
+    def cluster(self, *options: object, mds: int = 16, oss: int = 8) -> Iterator[Simfs]:
         with self.scratch() as folder:
-            cluster = Simfs(folder / "simfs", "--mds", mds, "--oss", 8, *options)
+            cluster = Simfs(folder / "simfs", "--mds", mds, "--oss", oss, *options)
             try:
                 yield cluster
             finally:
@@ -165,8 +165,8 @@ class Bench:
                 repo.stop()
 
     @contextlib.contextmanager
-    def site(self, files: int, *options: object, sizes: str = "tiny", mds: int = 16) -> Iterator[Site]:
-        with self.cluster("--files", self.scaled(files), "--sizes", sizes, *options, mds=mds) as source:
+    def site(self, files: int, *options: object, sizes: str = "tiny", mds: int = 16, oss: int = 8) -> Iterator[Site]:
+        with self.cluster("--files", self.scaled(files), "--sizes", sizes, *options, mds=mds, oss=oss) as source:
             with self.repository() as repo:
                 yield Site(source, repo, self.judged)
 

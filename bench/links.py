@@ -60,6 +60,7 @@ def move(gb_in: float, gb_out: float, hosts: list[str]) -> None:
 if __name__ == "__main__":
     match sys.argv[1:]:
         case ["serve"]:
+            socketserver.ThreadingTCPServer.request_queue_size = socket.SOMAXCONN  # all machines connect at once
             server = socketserver.ThreadingTCPServer(("", PORT), Handler)
             threading.Timer(600, server.shutdown).start()
             server.serve_forever()

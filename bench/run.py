@@ -9,9 +9,9 @@ import time
 import traceback
 from pathlib import Path
 
+import commands
 import copies
 import crowd
-import everyday
 import extremes
 import failures
 import floor
@@ -21,14 +21,16 @@ import latency
 import mounted
 import peers
 import rates
+import restores
 import segments
 import simulated
 import sparing
 import spread
+import store_failures
 from harness import Bench, Figures
 
-MODULES = (floor, mounted, large, everyday, crowd, simulated, rates, latency, spread, growth, segments, extremes,
-           peers, copies, failures, sparing)
+MODULES = (floor, mounted, large, commands, crowd, simulated, rates, latency, spread, growth, segments, extremes,
+           peers, copies, failures, store_failures, sparing, restores)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 
 
@@ -47,7 +49,7 @@ def describe(runs: list[Figures]) -> str:
 
 
 def main() -> int:
-    listing = "\n".join(f"  {name:15}{function.__doc__}" for name, function in BENCHMARKS.items())
+    listing = "\n".join(f"  {name:22}{function.__doc__}" for name, function in BENCHMARKS.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=listing, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="NAME", help="by default all")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the number of files")

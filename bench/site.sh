@@ -8,6 +8,8 @@
 #   minio HOST DIR              its member of one erasure-coded cluster, with PARITY (2) parity drives
 #   etcd HOST DIR               its member; with ETCD_INITIAL_CLUSTER_STATE=existing, a replacement
 #   bucket                      waits for MinIO, and makes the bucket
+#   put HOST GB, get HOST GB    the store's capacity: run on each of Sheaf's machines at once; prints the seconds
+#   drop HOST GB                removes what those have stored
 #   env [PREFIX]                prints the variables for sheaf, and SOURCE
 #
 # PORT moves simfs, so that a second one can run beside the first.
@@ -65,12 +67,28 @@ start_etcd() {
     --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls "http://$1:2380"
 }
 
+# transfer METHOD HOST GB: objects of 8 MiB, with two requests at a time for each member.
+transfer() {
+  local i object began=$EPOCHREALTIME
+  object=$(mktemp)
+  head -c 8M /dev/urandom >"$object"
+  for ((i = 0; i < $3 * 1000000000 >> 23; i++)); do
+    printf 'url = http://%s:9000/sheaf/rates/%s/%s\noutput = /dev/null\n' "${minio_hosts[i % ${#minio_hosts[@]}]}" "$2" $i
+    [[ $1 != PUT ]] || echo "upload-file = $object"
+  done | curl -fsS -X "$1" --no-progress-meter --parallel --parallel-immediate --parallel-max $((2 * ${#minio_hosts[@]})) \
+    --aws-sigv4 aws:amz:us-east-1:s3 --user "$user:$secret" -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" --config -
+  rm "$object"
+  awk "BEGIN { print $EPOCHREALTIME - $began }"
+}
+
 case ${1:-} in
   simfs | minio | etcd) "start_$1" "${@:2}" ;;
   bucket)
     curl -fsS --retry 60 --retry-delay 1 --retry-all-errors -X PUT --aws-sigv4 aws:amz:us-east-1:s3 \
       --user "$user:$secret" -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" "http://${minio_hosts[0]}:9000/sheaf"
     ;;
+  put | get) transfer "${1^^}" "${@:2}" ;;
+  drop) transfer DELETE "${@:2}" ;;
   env)
     echo "export AWS_ACCESS_KEY_ID=$user AWS_SECRET_ACCESS_KEY=$secret SHEAF_PASSWORD=$secret"
     echo "export SHEAF_REPOSITORY=s3:http://$(joined "${minio_hosts[@]/%/:9000}")/sheaf/${2:-repo}"

@@ -59,7 +59,7 @@ That shows no gain by itself: 13 cases of deadlines in their old form also passe
 
 | Tests | Wait for, on the clock |
 |---|---|
-| `test_nights`, `test_long_looks`, `test_deadlines`, `test_last_entries`, `test_exit_codes`, `test_safeguards`, `test_blind_places`; the short nights of `test_projects`, `test_running`, `test_run_control`, `test_alerts` and `test_unsettled_files` | Their `--stop-at`, under the same cap |
+| `test_nights`, `test_long_rescans`, `test_deadlines`, `test_last_entries`, `test_exit_codes`, `test_safeguards`, `test_blind_places`; the short nights of `test_projects`, `test_running`, `test_run_control`, `test_alerts` and `test_unsettled_files` | Their `--stop-at`, under the same cap |
 | `test_silent_servers`, `test_hung_calls`, `test_hung_mounts`, `test_slow_answers`, `test_gone_or_hidden`, `test_many_sources`, `test_dead_ends`, `test_odd_sources` | The patience with a source or a job that is slow or silent; the limits of 5 and 50 s |
 | `test_site_commands`, `test_silent_alarms`, `test_outages` | The 15 s after a deadline, and the patience with a hung repository. The site's `sleep` and `date` are on the clock too. |
 | `test_completions`, `test_conclusions`, `test_endings`, `test_failing_stores`, `test_s3_answers`, `test_s3_servers`, `test_slow_store`, `test_never_complete` | The patience with a store or a listing. The proxy's delays and its overload go by the clock. |

@@ -2,7 +2,7 @@
 
 **Problem.** The manual promised that access which is taken away is gone after the next backup. In 0.4.0 every user could still read a file that
 had been moved out of the source into a private place, or closed and deleted on one day. Three earlier entries
-([1](shared-mount-access.md), [2](bugs/a-shared-mount-after-a-new-name.md), [3](bugs/a-shared-mount-without-ids.md)) had mended about twenty such leaks, one by one.
+([1](shared-mount-access.md), [2](bugs/browsing/a-shared-mount-after-a-new-name.md), [3](bugs/browsing/a-shared-mount-without-ids.md)) had mended about twenty such leaks, one by one.
 They had one cause: a file was open unless a chain of later sightings and successors showed it closed, and each leak was a gap in that chain.
 These two leave no trace in any snapshot, so no chain can find them.
 

@@ -40,7 +40,7 @@ With the judges as they were, 10 of 67 system tests still failed after the first
 | 29,000 files in a few frantic nights without a log | A directory above them was closed already, but to another owner. | That is enough. |
 | Untouched hard links, and files from just before the run | All links shared their guards, and ten seconds of a clock's lag counted. | A file that has lost no name is judged name by name. |
 
-The rule's extra calls also moved a seed of `ShortListNights` onto [an older fault](bugs/a-night-that-only-confirms.md).
+The rule's extra calls also moved a seed of `ShortListNights` onto [an older fault](bugs/short-nights/a-night-that-only-confirms.md).
 
 ## What cannot be told
 

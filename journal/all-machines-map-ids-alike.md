@@ -1,6 +1,6 @@
 # All machines map ids alike
 
-**Problem.** A joining machine whose mount maps one user otherwise saves that user's files with a wrong owner. Release 0.6.0 had each joiner [ask the `backup` command](bugs/an-owner-that-only-a-joiner-saw.md), through the ledger, about each new owner and each new or changed file. That was on every Lustre or NFS cluster, sound or not.
+**Problem.** A joining machine whose mount maps one user otherwise saves that user's files with a wrong owner. Release 0.6.0 had each joiner [ask the `backup` command](bugs/engine/an-owner-that-only-a-joiner-saw.md), through the ledger, about each new owner and each new or changed file. That was on every Lustre or NFS cluster, sound or not.
 
 | Measured on 0.6.0 | With the questions | Without |
 |---|---|---|
@@ -42,3 +42,9 @@ Ranges are now read under a version without the owner (`Versions::forRanges`). A
 The ends of a growing file (`walk/growing.cpp`) need nothing. They are read without a version, and another number there only costs a second reading.
 
 **Tests.** `test_joiners_owners.py`. All of it fails on 0.6.0.
+
+## The sample's cost
+
+A backup of 24,000 files through a mount of slow servers took 15.6 s for 0.6.0's 13.2, and we blamed the new window's even shares. But the walk differed by only 1.2 s. A trace showed the rest before the first job: the sample made about 300 calls of 2 ms, one after another. It now surveys up to 16 directories side by side, and takes their results in order. A backup of 3,000 files there takes 2.7 s for 3.3, of which 2.1 are its walk (single runs).
+
+On NFS the sample also adds about 100 requests to each run, since its 32 listings age in the client's cache before the walk comes to them. A rescan of 2,000 files makes 1,410, where 0.6.0 made 1,090 to 1,310 and the guest's test allows 1,400. With 4,000 files, NFS 3 passed and 4.2 did not, so the walk's pace matters too. The test was left as it is, and fails.

@@ -3,7 +3,7 @@
 **The problem.** Retention was wrong in both directions. What moved into a directory that the backup could not list looked deleted, and a policy dropped its last copy.
 And a night with any error did not count, so with one unreadable file `--keep-within 7d` kept a whole week of 400 days ago. Errors stood in for a doubt that they did not measure.
 
-[An earlier argument](bugs/forget-and-closed-directories.md) showed that no bounded rule is wholly safe, and concluded that nothing should be done. The first half stands: a move into a subdirectory of a closed directory leaves no trace.
+[An earlier argument](bugs/upkeep/forget-and-closed-directories.md) showed that no bounded rule is wholly safe, and concluded that nothing should be done. The first half stands: a move into a subdirectory of a closed directory leaves no trace.
 The conclusion was wrong, since the usual moves do leave one, and a person can be the bound.
 
 **The rule.** Errors count. A night that dropped something beside a new or changed blind place keeps the night before until that place is listed. After 30 days `forget` exits 3 until it is forced.

@@ -26,6 +26,8 @@ A file gets the id that it has in the live tree, so a change between the two cos
 
 After one client removed a snapshot, another still found it by its path, and a file of 9 MiB that was already open read as zeros with no error. A new open fails on ceph-fuse; the kernel's client was not tried. A new snapshot under the same name even showed the old time. Only a listing of `.snap` asks the server. So each process lists that when it opens the view, as does the check before publishing. That is not enough for `abort --keep`, which has no source. So a range with a whole stripe unit of zeros is also checked at once. It costs sparse files one listing for each such chunk. The test passes without this last check too, since there some call fails with ENOENT.
 
+A snapshot that is mounted by itself has no `.snap` to list, and the manual called it a limit that its removal could not be told. A trial on a bind mount showed otherwise. Once it is removed, a status and a new open still succeed, **a listing is empty with no error**, and an open file reads as zeros after some seconds. But each of Ceph's own xattrs fails with ENOENT. So there the check asks the root for `ceph.dir.rctime`, which neither client answers from its cache. The test of such a mount passes without that too, since asking for the snapshot's time fails before publishing. ceph-fuse did not mount a snapshot as its root within 20 s.
+
 ## Five seconds for each file
 
 The first backup of 34,000 files, which another client had copied in 25 minutes before, saved 40 of them in three minutes. Each lookup waited with "failed to rdlock", and FUSE allows one at a time in a directory. The earlier trials had not shown it, and the tests' shorter tick hid most of it.

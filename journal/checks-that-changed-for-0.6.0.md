@@ -87,10 +87,10 @@ No test was lost without a successor. `simfs judge` and the oracle of mounts are
 | `simulate erasures`: a repetition by owner | "Erased" passes for "absent" once that owner has had an excluded name in a directory that stayed. | **Slightly eased.** It does not ask whether a night has recorded the pattern since. Could hide a false receipt. The rows are still compared. |
 | Storms: extracts * | An extract may have further files of any directory, three levels down, that is not wholly listed. | **Eased,** beyond its cause: that directory need never have been in the class. Could hide another project's files in a long retention, but no loss. |
 | Storms: `has_ended` * | A backup that has published may count as open if it was cut, and its summary has no stages. | **Slightly eased,** with a true cause. Half of that is Sheaf's own word. Could hide a false refusal of `erase`. |
-| `test_a_new_access_acl_is_saved` * | Its expected failure is gone, though it would still fail. Two scenes with a cause took its place. | Rightly changed, if [that reading](bugs/an-acl-that-lustre-did-not-log.md) of Lustre's source is right. It was not checked again, and no real Lustre was run. |
+| `test_a_new_access_acl_is_saved` * | Its expected failure is gone, though it would still fail. Two scenes with a cause took its place. | Rightly changed, if [that reading](bugs/filesystems/an-acl-that-lustre-did-not-log.md) of Lustre's source is right. It was not checked again, and no real Lustre was run. |
 | `simulate erasures`: the last pull | It is new, and may lack only what was erased. | Stricter. But any refusal passes, and it does not demand that the erased stays out. |
-| `keepJob` | A job may fail in three ways, each by the simulator's own record. A run that `revived-run` has given up may fail in any way. | Stricter, as only that new workload gives runs up. It found [a false "the run has ended"](bugs/a-forgotten-run-said-to-have-ended.md), in 2 of 3,000 seeds. |
-| `simulate nights`: open files | Every seed holds files open from before the first night. Three sevenths of the sources are as Lustre, and the rest name their open files. | Stricter. It found [a stale file under `complete`](bugs/a-stale-file-that-left-its-name.md), in 3 of 6,000. |
+| `keepJob` | A job may fail in three ways, each by the simulator's own record. A run that `revived-run` has given up may fail in any way. | Stricter, as only that new workload gives runs up. It found [a false "the run has ended"](bugs/engine/a-forgotten-run-said-to-have-ended.md), in 2 of 3,000 seeds. |
+| `simulate nights`: open files | Every seed holds files open from before the first night. Three sevenths of the sources are as Lustre, and the rest name their open files. | Stricter. It found [a stale file under `complete`](bugs/changing-trees/a-stale-file-that-left-its-name.md), in 3 of 6,000. |
 | `simulate nights`: errors and unproved nights | No error from before a rescan outlasts it, and none comes back. Unproved takes a rescan that lacked a log, and a changed directory. | Stricter. |
 | The model of erasures | It compares the excluded names too. | Stricter. Its rule for them was taken from Sheaf, so it cannot show that rule wrong. |
 | Storms: `closed` | In a complete night with a log, only a file that was made or replaced has a cause. | Stricter, with a planted fault. It was tried on one record. |
@@ -104,7 +104,7 @@ That reader also accepted two more: `MemoryFilesystem::wasPublic` now goes by ea
 
 Two checks failed on the merged fixes, and were judged wrong.
 - Seed 525 of `Churn.KeepsThemWithFanotifysLog` closed a stand-in. Its name belonged to a file that had changed, which is a cause, but the oracle looked for changes under the made-up id. It now asks for the file that had the name. A second reader found that too loose, so such a copy must also have been closed or guarded the night before.
-- The shared mount's seeds bind a home over its own changing files. That makes [one night `partial`](bugs/moves-beneath-a-mount-that-is-not-new.md), and the test had demanded exit code 0 in passing. It now allows that one reason, in those seeds, and demands that the next night is complete. Its checks of who reads what are unchanged. On the partial night itself, users could read less than in the source.
+- The shared mount's seeds bind a home over its own changing files. That makes [one night `partial`](bugs/mounts-and-views/moves-beneath-a-mount-that-is-not-new.md), and the test had demanded exit code 0 in passing. It now allows that one reason, in those seeds, and demands that the next night is complete. Its checks of who reads what are unchanged. On the partial night itself, users could read less than in the source.
 
 The second form of the rule of witnesses was read at 5abff3ed. It was never merged, so neither were these two changes.
 

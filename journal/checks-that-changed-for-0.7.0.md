@@ -1,6 +1,6 @@
 # Checks that changed for 0.7.0
 
-Somebody who had written none of them read the changes to tests, oracles and judges since 0.6.0. The authors' own lists are in [judges without `closed`](judges-without-closed.md), [the one guard](true-rights-and-one-guard.md), [the clock](a-clock-for-system-tests.md), [sifted pulls](sifted-pulls.md#guesses) and [the fence](bugs/a-full-store-had-no-room-for-a-fence.md).
+Somebody who had written none of them read the changes to tests, oracles and judges since 0.6.0. The authors' own lists are in [judges without `closed`](judges-without-closed.md), [the one guard](true-rights-and-one-guard.md), [the clock](a-clock-for-system-tests.md), [sifted pulls](sifted-pulls.md#guesses) and [the fence](bugs/stores/a-full-store-had-no-room-for-a-fence.md).
 Of `Guard.*` and `PrivateBytes.*`, which were rewritten with their mechanism, only the scenes' names were compared.
 
 ## Eased, and now tightened
@@ -54,3 +54,55 @@ Another reader took the changes that came with errands, the swinging window and 
 | Twins under `seal/audit`; rows named `sweep`; a missing checkpoint; a lost record in a log that was left behind | The same demands, in the new places. |
 
 The storms' `stayed_in` now visits each directory once. A second reader found that both forms ask the same: whether every fixed path that can be reached by the file's parents lies in the project.
+
+## The third reading: stores, restores and the short queue
+
+A third reader took the changes that came with late requests, the veil, the short queue and a site's commands.
+
+| Check | Verdict |
+|---|---|
+| The storms' extracts, which may now have files from `~lost` | **Wider, as the promise is.** Planted in `check_equal`, these are still caught: a stranger from `~lost`, a leaver's file from the tree, another version, and a dropped file of the class. It also lets pass a file that came into a leaver after that had left, which `test_class_history.py` forbids in its scenes. It demands none of the new files; `check_extract` does. |
+| `test_class_history.py`, no longer expected to fail | Stricter. It has three endings, says which extracts have the file, and forbids strangers. |
+| `test_outages.py`, with `--stop-at 8s` | The new rule, with the same exit code. No test lets the hour without a deadline run out. |
+| The upload that must not be aborted | As strict. Only the witness has the excepted name, and it is never completed. |
+| Prune's `bytes_freed`, without `prunes/` | As strict. The sum is still exact, and the bound on the repository's size counts that folder. |
+| Excerpts in over half of the seeds | The same at 20 seeds, and stricter above. |
+| The simulator's three new faults | No limit or oracle changed. But seeds with timeouts take other paths, so one that was kept for a rare scene may miss it. |
+| `takeover`, whose watcher skips resume points | Those are no shards' records. The limit is the same. |
+| `straggler`; `Window.UsersHardlyNotice…` | Stricter: 20 s for 60, and shares of 0.85 and 0.75 for 0.75 and 0.6. The mock server now counts busy time, which is the same with even service times. |
+| The gentle run on a quick server | Another scene. The old one demanded a cost, a share under 0.95. The new one demands the gain, half the users' p99. Nothing holds the gentle pace on a server of two slots. |
+| Read-back in order; the restore to Lustre; syncs; `TaskRunner` | The same demands where the files now lie. The first waits for a call instead of a count, and the second has both its old and a veiled case. |
+| The simulated users of a restore | As strict without an order. Only an edit after a hand-over is left out of `kept`, and it must still survive. With an order, nobody edits a file before its turn. |
+| `short-outage`, whose tree was doubled after one seed of 100 had failed | The limit is the same, and a machine with nothing to steal is rightly idle. That cause was not reproduced by the reader. |
+| simfs's fence, and the ctime in a write's answer | No price changed. But the answer saves a restore one data operation a file, so figures from before it do not compare. |
+| The storms' rows of `projects`; their new faults | Only lines of the type `mass_change` are skipped, and no storm judges those. Old seeds take other paths. |
+| The late `mkdir` | Stricter: it must pass where the target checks fences, and is still expected to fail on a mount. |
+
+## Three late ones
+
+Each was read by someone who had not changed it.
+
+- `ManyMoves` now lets the run's first second pass while the log is read. No assertion has changed, and the name that it requires shows that the moves are late again.
+- `test_trace.py` compares the sampled shards only with those that ended before a job's last sample, since jobs are killed at the run's end. It is still an equality, and requires at least one.
+- A new requirement, that a first backup writes each directory's sums once, has moved to the test whose sums take many stages. Both tests keep all that they had before it.
+
+## The fourth reading, with planted faults
+
+The reader had written none of these. The faults were planted in a separate build, each behind a variable of the environment.
+
+| Check | Planted | Verdict |
+|---|---|---|
+| `test_trace.py`, as above | A shard that is not counted; counts that are not reset; no last sample | **Eased, and tightened.** The third passed it, and failed its old form. A run with one job now has to sample all of its shards, and failed in 7 tries of 9. |
+| `EndOfWalk`: excerpts in over half of the seeds | No excerpts; excerpts in exactly half of 20 seeds | As strict. Both fail. |
+| Rescans under churn, whose waits no longer count towards their 300 s | Rests that last three times as long | **Eased.** The waits are by design, and a hang still fails, at 780 s. But none of the 549 tests of backups in C++ noticed that plant. `ServerClocks.AStillTreeWaitsForYoungStampsOnceAndAtMost35Seconds` does. Only the 780 s bound the pins. |
+| A paused or killed job must be named in a takeover | A wrong name; no successor | Stricter. The two tests fail with both. That of a hung mount, and the tests of jobs on the virtual clock, were only read. |
+| A small file through the mount: 45 operations for 39 | | **Eased, as [the design costs more](veil-on-parallel-filesystems.md).** That is 1.55 times the plain calls. It still fails at 0.6.0's 51, but only the benchmark holds the aim of 1.35. |
+| 20 seeds for 60 under the sanitizers | | **Eased,** by 25 lines and 77 branches of `src`, by its author's count. |
+| A live CephFS may be unproved | | Eased to the promise, which never gave `complete`. A quiet night must now follow, and be complete and identical. |
+| `--delete` among users: a name that comes back as a link to an edited file | | The manual's rule. Both names must have been one file in the snapshot, and be one now. |
+| Late parts in `test_late_requests.py` | | The new rule. AWS must still get one twice, and MinIO now must not. |
+| A linked name that moves between two lookups | | Twice the seeds, and a second history. The file may now be absent, where that threw before, but only from a snapshot that lists something or is not `complete`. It does not ask that this file be the one listed. |
+| The veil's tests | | Those that went had code that went. The pauses in each call have a third kind of target. |
+| An outage at every fourth write; `first_commit` by the record's order; `show_upload`; the slow abort; cheap keys; the summary's new words | | As strict, or stricter. |
+
+The storms' [one new excuse](bugs/changing-trees/an-unlogged-move-and-a-look-at-the-old-name.md) was read by somebody else, who found it as narrow as the limit.

@@ -1,6 +1,6 @@
 # Closing waits for no call that began before it
 
-**The problem.** One file whose `open` hung left its source with no snapshot, in 3 nights of 20 s and in one of 12 minutes. It was first seen [on a crossed mount](bugs/a-crossed-mount-that-hangs-in-part.md), but needs none. A system call
+**The problem.** One file whose `open` hung left its source with no snapshot, in 3 nights of 20 s and in one of 12 minutes. It was first seen [on a crossed mount](bugs/mounts-and-views/a-crossed-mount-that-hangs-in-part.md), but needs none. A system call
 cannot be given up, a stuck walker is replaced only after 50 s and then twice as long, and while no task ends nothing records that the run is closing.
 
 | Option | Result |

@@ -15,7 +15,7 @@ simfs had a million tiny files, and two seconds of churn before its night. Each 
 
 The host was crowded during the first pair.
 
-The local full backup takes 1.7 times as long. All of its files were young, and a young file is now [read from the disk twice](bugs/a-second-reading-that-came-from-the-first.md).
+The local full backup takes 1.7 times as long. All of its files were young, and a young file is now [read from the disk twice](bugs/filesystems/a-second-reading-that-came-from-the-first.md).
 That is the likely cause; no fix was timed by itself.
 
 ## With the later fixes
@@ -51,4 +51,4 @@ The same trial for f45050e9, with two more steps on the local repository: `check
 | simfs, night | 0.83, 0.89, 0.92 | 1.03, 0.87, 0.85 | 0.99 |
 | simfs, restore | 13.45, 12.49, 12.42 | 13.45, 12.97, 12.97 | 1.04 |
 
-The slower local full backup of the first trial is back, with files that were three seconds old again. The erasure's cost is probably [the search for equal files](bugs/erasing-missed-equal-small-files.md). Neither was traced.
+The slower local full backup of the first trial is back, with files that were three seconds old again. The erasure's cost is probably [the search for equal files](bugs/erasing/erasing-missed-equal-small-files.md). Neither was traced.

@@ -109,7 +109,7 @@ Every command exited 0, and `diff -r --no-dereference` found each copy of `/usr/
 | `/usr/share`, restore | 2.19, 2.05, 2.01 | 2.40, 2.34, 2.53 | 1.17 |
 | CPU of the whole sequence, with simfs's servers and the set-up, from `/proc/stat` | 128, 128, 129 | 142, 141, 143 | 1.11 |
 
-The likely causes for restores are the [sync before names are given](bugs/restore-and-lost-writes.md) and the [mark on each directory](restore-among-live-files.md). No cause was timed apart, for restores or for backups.
+The likely causes for restores are the [sync before names are given](bugs/restores/restore-and-lost-writes.md) and the [mark on each directory](restore-among-live-files.md). No cause was timed apart, for restores or for backups.
 
 **The three benchmarks.** After that sequence, each run went on with three benchmarks of [Performance](../docs/performance.md), once each, as `bench/run.py NAME --scale S --no-judge`. Every backup was `complete` by Sheaf's own audit.
 

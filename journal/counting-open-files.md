@@ -25,6 +25,6 @@ A night from the log has nothing to read there, so it has no further stage and w
 **Missed at first.** The place was first noted by the stage that reads up to the opening. A run that lost its source before that stage handed on none, though it had registered, and one seed in 1,700 showed it.
 The opening itself now notes it.
 
-**What is left** is a real gap: a server that has dropped the records. An `abort` [no longer makes one](bugs/open-files-that-stayed-stale.md).
+**What is left** is a real gap: a server that has dropped the records. An `abort` [no longer makes one](bugs/changing-trees/open-files-that-stayed-stale.md).
 
 **The oracle** was too kind. The filesystem in memory closed *all* files at a gap in any log. It now closes only those of that log, so every seeded test with gaps checks the rule.

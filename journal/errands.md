@@ -67,8 +67,19 @@ Each rule was taken out in turn. Of 60 seeds, so many then failed:
 
 With 10 and with 150 simulated jobs, and 20 errands for each, a run took 20.8 and 21.6 s. The [storms](storms.md#sweeps-and-unlogged-changes) kill real leads and jobs in mid-sweep.
 
+## A thousand jobs
+
+`./dev bench most_errands` is a default night over 10 million files with 1,000 jobs of one walker, into MinIO. On 32 cores, once, it took 18.7 s and 331 s of CPU, and the judge agreed. It had one lead, and made 7,400 reads and 3,900 writes. The largest job held 120 MiB, and the largest walker 62.
+
 ## Left open
 
-No run of 1,000 jobs has had errands yet.
 Errands have no lower priority at the store or on the cores. The sweep reads 0.2 catalogs, a sixth of a night's bytes.
 While errands are out, the run's record has a field that 0.6.0 cannot read, so that release calls it damaged.
+
+## What a night wrote
+
+A night uploaded 0.95 catalogs, where 0.6.0 had 0.25. We suspected the rows that it copies for later stages. A trace of its requests showed that all tables together were 8 MB of 205, and the errands' checkpoints 185.
+A check's task holds what the catalog expects of each object, a walker has some 100,000 of those waiting, and they were stored again every 2 s. That took half of the link upwards, so the stages' commits waited too. At full size it was 31 GB.
+
+A shard of errands now lets one more interval pass for each MiB of its last checkpoint, up to ten. Nothing that an errand does is acknowledged, so a lost job costs only those 20 s of it. The same night of 4 million files then wrote 0.17 catalogs for 0.94.
+Tasks could hold a range of keys instead, with the expectations in the walker's memory. But each stolen one would then read the catalog again, and they are stolen by the hundred.

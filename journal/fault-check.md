@@ -58,7 +58,7 @@ fences its writes to the target.
   cut the other way, 411 files. The job had closed its sockets, but the kernel kept their queued creates and delivered them.
   30eec9a, "Drop a simfs client's undelivered requests when it gives up", closes with a reset. Its test fails
   on the build before it, and five restores with such cuts passed after it.
-- **A walker that wakes late still writes.** This is not fixed. With a host paused until the restore had ended, two runs
+- **A walker that wakes late still writes.** This was [mended later](late-walkers.md). With a host paused until the restore had ended, two runs
   passed, presumably because the job woke first and killed its walkers as stuck. With the walkers woken 0.2 s before their job, two of two failed.
   A walker that ends itself after oversleeping would narrow the window but not close it, and rests on a clock. A sweep for temporary
   names cannot catch what comes after the end. Neither was built. Closing it needs a target that can evict a client.
@@ -303,7 +303,7 @@ A sweep of new seeds on the commit "Trust no old count of links in a night that 
 | Test | Seeds in pieces that passed | Failures |
 |---|---|---|
 | `Closing.Each*` | 19,500 | One [leak](new-bytes-under-a-name-that-was-left.md), since mended |
-| `EqualNights` | 44,800 | Season 80029002, among gaps, has two nights in a row that gain nothing ([since mended](bugs/still-trees-that-gained-nothing.md)). |
+| `EqualNights` | 44,800 | Season 80029002, among gaps, has two nights in a row that gain nothing ([since mended](bugs/short-nights/still-trees-that-gained-nothing.md)). |
 | `simulate nights` | 9,700 | 40008118 and 40008473 do not end in time, probably as in [silent servers](silent-servers.md). 40000227 was not `complete` without a cause; it passes on the later commits, perhaps only by another course. |
 
 ## With the vault, locks, tape, erasing and `~lost`
@@ -314,5 +314,5 @@ Two runs on 902dff40, one on S3 and one on a directory, had 73 faults and judged
 - `snapshots` on a copy failed once, saying that the config had gone, probably beside the first pull, which replaces it.
 - In an earlier run, `check` failed for two minutes, since two roots of pack tables had only their twins. A prune had been killed as a member of MinIO came back. Prune removes twins first, so the member may have brought them back. That is not proved.
 
-Seeded sweeps found what these runs did not: [an unseen file that left](bugs/an-unseen-file-that-left.md) and [a lost copy behind the guard](bugs/a-lost-copy-behind-the-guard.md). Each showed in about one seed of 5,000, so sweeps of a few thousand before a change had passed them.
+Seeded sweeps found what these runs did not: [an unseen file that left](bugs/changing-trees/an-unseen-file-that-left.md) and [a lost copy behind the guard](bugs/lost-and-kept/a-lost-copy-behind-the-guard.md). Each showed in about one seed of 5,000, so sweeps of a few thousand before a change had passed them.
 The runs were not repeated after the second was mended.

@@ -25,7 +25,7 @@ The price is a whole rewrite of the catalogs, and one prune without a limit. To 
 
 The descent needs no stage for each level, since it reads only what never changes. Only `--everywhere` has rounds: other names, what lies below those, and the files that share their contents.
 
-The directories of `~lost` have ids of their own, so each round also pairs them with the real ones. The first version did not, and left the lost files of a home that had since been moved. The second went by their paths, which [was not enough](bugs/a-lost-file-of-a-moved-directory.md).
+The directories of `~lost` have ids of their own, so each round also pairs them with the real ones. The first version did not, and left the lost files of a home that had since been moved. The second went by their paths, which [was not enough](bugs/lost-and-kept/a-lost-file-of-a-moved-directory.md).
 
 Other names are refused by default, and there are two ways on. With `--everywhere` alone, a leaver who had handed a directory to the group, or had linked a colleague's file, could not be erased without harm.
 

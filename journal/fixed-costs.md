@@ -11,11 +11,11 @@ The figures are from 100,000 tiny files on simfs, MinIO behind a relay that adds
 | Opening and concluding ask side by side and once; the lead's first resume point is stored beside the first stage | 95 | 2.4 to 2.7 | 38 |
 | A segment and its twin are looked for side by side | 92 | 2.51 | 38 |
 
-That is 0.71 of 0.6.0's time, and the goal was 0.5. A night with 100 changes takes 3.7 s for 4.9. About 15 of the 92 are the rolling rescan's reads. With that beside the night, it is 85 round trips and 0.68.
+That is 0.71 of 0.6.0's time, and the goal was 0.5. A night with 100 changes takes 3.7 s for 4.9. About 15 of the 92 are the rolling rescan's reads. With that beside the night, it is 85 round trips and 0.68. With the window and the errands' final form it was 85 and 0.74: 2.89 s for 3.90, as medians of five nights.
 
 ## One PUT
 
-MinIO can [lose a key that is written twice](bugs/one-version-of-a-key.md), so everything was an upload. A plan, a checkpoint, a resume point and a history can take any key. They now risk one PUT that is never sent again.
+MinIO can [lose a key that is written twice](bugs/stores/one-version-of-a-key.md), so everything was an upload. A plan, a checkpoint, a resume point and a history can take any key. They now risk one PUT that is never sent again.
 
 - The first design kept the rule for completions, which are repeated after `SlowDown`. That is wrong for a PUT: MinIO also says so when it has written to too few drives. Any answer but success spends the key.
 - To give PUTs their own handling of full stores, lost folders and throttling would have doubled that code. After one doubt the process simply goes back to uploads for five minutes, and the writer tries a new key at once.
@@ -26,13 +26,18 @@ MinIO can [lose a key that is written twice](bugs/one-version-of-a-key.md), so e
 
 A stage put its plan and shards (3), asked for the last plan (1), read the new ones (1), put a checkpoint (3), and read that (1). The reads are gone, since the messages bring copies. The lead sends at most 4 MiB of plans for a stage, so with 1,000 jobs they come from the store as before. The question for the last plan stays after the put: a prune on a full store fences a run by deleting its plans.
 
+## Small stages stay with one walker
+
+Ranking, arbitration, guard and tidying often have one task each, and climb the same upper directories, a round trip for each level. But each stage went to the job whose commits had lately been quickest, which is the one that has rested, and there to the next walker in turn.
+So each began with a cold cache. Jobs within 256 ms of each other now keep their order, and walkers take turns only within a shard. With 2 million files the last three of those stages made 178 reads for 323 and 293, and took 1.2 s for 1.8 and 1.7.
+
 ## Opening and concluding
 
 `askAtOnce` runs reads together, and throws the failure of the first in its list, so each error message is the one that it was.
 
 - The gate reads the config, the snapshots, the ledger's notes and the resume points at once. Ballots are still listed after the runs are read.
 - The command then goes by the ledger's head, since the lead checks that against the store again.
-- The lead's first resume point took 15 round trips before any task. The command has stored one already, so the lead now only reads that, and adds its own beside the stage. Until then a lost ledger also loses the deadline, which the repeated command gives again. On a directory it still comes first: it is quick there, and beside the stages its requests were counted for whichever of them it met, which made a test of those counts fail at times.
+- The lead's first resume point took 15 round trips before any task. The command has stored one already, so the lead now only reads that, and adds its own beside the stage. At first the command wrote its caps and deadline only after its point, so a ledger that was lost early took the deadline with it. It now writes them before, and the lead stores its own point first if the ledger has other terms than the command's point, as when a run is resumed before its first stage. On a directory it always comes first: it is quick there, and beside the stages its requests were counted for whichever of them it met, which made a test of those counts fail at times.
 - The order of publishing is as it was: the call, the ballot, a listing, the checks, the vote, a listing. Only the three checks run together. The fence is still looked for after the manifest is stored.
 - That a key is absent took a HEAD, a GET and a listing. The last two now go together.
 
@@ -40,7 +45,7 @@ A stage put its plan and shards (3), asked for the last plan (1), read the new o
 
 ## The guard's second
 
-[The first cut waits](true-rights-and-one-guard.md#the-first-second) until the backup is a second old. That was counted from the lead's first plan. Whatever is written after the command has started is written during the run, so it now counts from there, unless more than 3 s lie between the two, which may be a difference of clocks. At 20 ms that hides 0.6 s: the night with 100 changes went from 4.3 s to 3.7. On a local store a night of 10 files went from 1.24 s to 1.10, where 0.6.0 took 0.28. To hide the rest, the day's changes would have to be refreshed before the cuts, or the cuts be taken again if late records turn up. Neither was built.
+[The first cut waits](true-rights-and-one-guard.md#the-first-second) until the backup is a second old. That was counted from the lead's first plan. Whatever is written after the command has started is written during the run, so it now counts from there, unless more than 3 s lie between the two, which may be a difference of clocks. At 20 ms that hides 0.6 s: the night with 100 changes went from 4.3 s to 3.7. On a local store a night of 10 files went from 1.24 s to 1.10, where 0.6.0 took 0.28. A night with many changes may now [cut at once](wake-ups-and-idle-cores.md#the-guards-second).
 
 ## Delayed acknowledgements
 
@@ -48,7 +53,7 @@ Ceph's gateway sends a body only once its head is acknowledged, and Linux delays
 
 ## Many jobs, little work
 
-3 million tiny files into MinIO, on four crowded cores. A run was guessed to take six times as long there as on 32, so the checkpoint interval and the time for a steal were stretched by as much. `./dev bench requests` itself needs the idle machine.
+3 million tiny files into MinIO, on four crowded cores. A run was guessed to take six times as long there as on 32, so the checkpoint interval and the time for a steal were stretched by as much. `./dev bench requests` itself needs the idle machine, where two runs of the final rules gave 2.00 and 2.16: 4,970 requests for 2,390.
 
 | | Requests | Steals in the walk | Over 8 walkers' 1,928 |
 |---|---|---|---|
@@ -77,4 +82,4 @@ What is left above 8 walkers' count is two segments from each walker, a second m
 | A night with 10% changed | 5.0 to 5.4 | 5.5 to 5.9 | 1.14 |
 | A restore of a million files into simfs | 3.2 | 14.9 to 17.6 | 4.8 |
 
-Where the local backup loses its half second on 32 cores is not known: on four, its CPU time was 1.0 to 1.2 of 0.2.0's. The night includes the guard's second. For the restore, single runs of 200,000 files on four crowded cores gave 4.7 s with 0.2.0, 11.2 with 0.6.0, 12.2 with `--greedy`, and 16.8 by default.
+On four cores the local backup's CPU time was 1.0 to 1.2 of 0.2.0's. Most of its half second was [idle time](wake-ups-and-idle-cores.md#rounds-on-a-local-filesystem). The night includes the guard's second. For the restore, single runs of 200,000 files on four crowded cores gave 4.7 s with 0.2.0, 11.2 with 0.6.0, 12.2 with `--greedy`, and 16.8 by default.

@@ -14,7 +14,7 @@ cores and no network lies between them, and its disk holds a quarter of the brie
 The fewest machines follow from the disks. The repository and its scratch need about 400 GB with parity, which is 24 machines with 32 GiB each.
 The store is idle in the walk and the source in the merges, so the same machines also run simfs and etcd. Jobs get 11 of 4 cores, since each machine's packets pass through one thread.
 
-The answers are in [scale.md](../docs/scale.md). Site A ran f200c625, and site B d16a58d2. Everything below is one run, so only large differences count.
+Site A ran f200c625, and site B d16a58d2. Everything below is one run, so only large differences count.
 
 ## The rehearsal
 
@@ -77,6 +77,16 @@ The night misses its goal of 1.25 floors by far: 4.5 and 5.2. Three things would
 - The rolling rescan takes a fiber for each object, where the walk leads 64 captures on one.
 
 ## Real sizes
+
+On site B, each of Sheaf's machines backed up 5,000 files of `--sizes real`, which compress 2:1. They were restored to an empty simfs, and the judge compared every byte.
+The floor is what `bench/links.py` moves between the same machines, in and out in the same proportion. It leaves out MinIO's own traffic and the servers' work, so it is generous.
+
+| Machines | Data | Backup, GB/s | Share of the floor | Restore, GB/s | Share of the floor |
+|---|---|---|---|---|---|
+| 2 | 13 GB | 0.52 | 65% | 0.53 | 64% |
+| 8 | 104 GB | 1.86 | 56% | 1.53 | 46% |
+
+Four times the machines backed up 3.6 times as fast, and restored 2.9 times. With eight, on the one that ran the command, a GB cost Sheaf 3.8 s of CPU to back up, and 2.6 s to restore.
 
 A bare mover of bytes gets 3.3 GB/s in and 1.7 out through eight machines, and 0.8 in through two. Sheaf's own processes used one core of each machine's four, and the tunnel about 1.4.
 The mover leaves out that MinIO sends each byte on to other members through the same tunnels, so the true floor is higher, by an amount that was not measured. The goal of 80% is missed against this one.

@@ -31,6 +31,6 @@ And 64 KiB were allowed even to a file with no data, so one of 10 GiB lost its o
 count are wrong together, or where compression hides the difference.
 
 **Older snapshots.** A false hole looks like a true one in the catalog, so every file with a hole from release 0.4.0 or earlier is read once more. Doing that in the walk was dropped: where a filesystem hides holes,
-any block of zeros was stored as one, so the first night could have spent itself on old files. It is done in the time that a night has left, as in [rescan-after-the-upgrade.md](bugs/rescan-after-the-upgrade.md).
+any block of zeros was stored as one, so the first night could have spent itself on old files. It is done in the time that a night has left, as in [rescan-after-the-upgrade.md](bugs/changing-trees/rescan-after-the-upgrade.md).
 
 **Tests:** `tests/system/sources/test_false_holes.py`, `Holes.*` and `OlderRelease.OnlyItsFilesWithHoles*`.

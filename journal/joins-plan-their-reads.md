@@ -53,6 +53,9 @@ any other: blocks first, and all of it at the fourth miss. Later nights, in anot
 There is no knee, only a price. With 32 KiB that night of 1% makes about 5,900 requests in all, which leaves the rolling rescan 3,000 of the 8,900 that 0.6.0 made. It values a request at far less than the megabyte that sizes merges and pages.
 That figure is what a waiting cursor loses, and a planned request waits beside 31 others. On a store that is short of requests and not of bytes, a larger gap would be better.
 
+**A gap that follows the density.** In the floor's night the stages wait for requests: 10,800 of them fill the link for 38 s of 53. So a batch now bridges its narrowest gaps first, up to 128 KiB, for as long as they add less than four fifths to its blocks.
+By the table, that leaves a night of 0.1% as it was, and saves one of 1% a quarter of its joins' requests. With 4 million files the day's objects took 787 reads for 1,064, and 0.46 catalogs for 0.41.
+
 **With all of it,** and the rolling rescan beside the night: 8 million files, 8 walkers, the same crowded machine. A default night under churn read 1.02 catalogs with 5,881 requests, and the stages after the names took 11 s.
 Four quiet nights of 0.1% followed, with 0.31, 0.20, 0.21 and 0.12 catalogs. The first still had changes of the churn to take. The judge agreed with the last snapshot.
 

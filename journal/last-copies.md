@@ -19,7 +19,7 @@ neither place after a short night. `forget` then took the older copies.
 `Closing.Each*` now asks that each untouched file has the copy that it had, whatever is pending. That found, in one seed of 300, that directories which
 *earlier* nights had left pending did not count as pending names.
 
-For an unread file whose links have replaced *different* files, see [links-over-several-files.md](bugs/links-over-several-files.md).
+For an unread file whose links have replaced *different* files, see [links-over-several-files.md](bugs/restores/links-over-several-files.md).
 
 **Cost.** Two lookups for each file that a night skips. Without a log, deleted files stay while a directory is pending. More incomplete snapshots are kept.
 

@@ -1,6 +1,6 @@
 # The lineage of a snapshot
 
-**The problem.** Only the backup knew whether its ids meant what the last snapshot's did. [Readers guessed](bugs/each-command-guessed-whether-ids-connect.md), in three ways.
+**The problem.** Only the backup knew whether its ids meant what the last snapshot's did. [Readers guessed](bugs/changing-trees/each-command-guessed-whether-ids-connect.md), in three ways.
 
 | Option | Why not, or why |
 |---|---|

@@ -23,7 +23,7 @@ A night from a log or a list would look the name up once more, find nothing, and
 **Opening.** A client can have the status from a listing, and fail only at `open` or `getdents`. `ENOENT` there is now an error if the server still shows the object unchanged. One such answer was thought to do. But a client
 that goes by paths gave it for a directory that was moved to and fro, so it takes 24 in a row. Through the cache of sshfs that proves nothing, and such a directory leaves the night unproved, as before.
 
-**Names that a damaged directory denies.** [listings-cut-short.md](bugs/listings-cut-short.md) held that these cannot be told from deletions once the directory has changed. That was wrong for root: all 222 lost files of a trial still
+**Names that a damaged directory denies.** [listings-cut-short.md](bugs/short-nights/listings-cut-short.md) held that these cannot be told from deletions once the directory has changed. That was wrong for root: all 222 lost files of a trial still
 opened by their handles, with their old ctimes, and to lose a name moves a ctime. This costs one call for each saved name that has gone. It is limited to local disks, where a rename is known to move the ctime, and to names that
 the last night is sure of. A btrfs subvolume is left out. A plain user has no such call.
 

@@ -46,4 +46,4 @@ It reads its first lock back, and any that is refused. So it needs no server's c
 `Lock.EveryInventoryRestoresThoughItWasMadeBesideBackupsPrunesAndKills` passed 3,000 seeds. It caught four planted faults within 11 seeds: a line before its lock, no renewal, a later snapshot taken, and a forgotten one overlooked.
 It missed the fifth in 400 seeds, an overlooked change of layers. `Lock.APruneAtAnyStepLeavesTheInventoryWhole` was written for that, and catches it.
 
-A renewal takes 1.2 times what curl needs for the same requests, so [MinIO sets the pace](../docs/performance.md#copies-and-locks): 2,000 locks a second. At that rate 8 million bundles would take 70 minutes, and a day without renewals 7.
+A renewal takes 1.2 times what curl needs for the same requests, so [MinIO sets the pace](figures-of-0.5.0.md#copies-and-locks): 2,000 locks a second. At that rate 8 million bundles would take 70 minutes, and a day without renewals 7.

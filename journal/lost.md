@@ -25,7 +25,7 @@ Three losses were stated limits, since they fell between the four ways: a move i
 Each night has its own directory in it, which is a part of the snapshot before. So no two names collide, no cycle can form, and no byte is newer than the rights that guard it.
 The tables are written anew each night. Deletions would save that work, but a deletion in these tables would hide the catalog's own row of a file that has been met again.
 
-**Rounds needed no counter,** until they [proved to be no proof](bugs/last-copies-expired-by-a-count.md) and went. A round has ended when the oldest time among the projects' rows has passed a mark. So the rule holds for any order of turns.
+**Rounds needed no counter,** until they [proved to be no proof](bugs/upkeep/last-copies-expired-by-a-count.md) and went. A round has ended when the oldest time among the projects' rows has passed a mark. So the rule holds for any order of turns.
 
 **What it costs.**
 

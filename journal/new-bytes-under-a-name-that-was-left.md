@@ -4,7 +4,7 @@
 
 **The problem.** A review of 0.4.0 moved a project of 300 files into a 0700 directory during the phase "refreshing", and wrote to them there. The night was `complete` and listed nothing, and
 after a restore `nobody` read all 300 at the old path. The snapshot has the names of the instant between its cuts, and the catch-up reads contents after that, by id.
-[A cut night](bugs/new-secrets-at-an-old-place.md) had the same leak for moves before the cut.
+[A cut night](bugs/changing-trees/new-secrets-at-an-old-place.md) had the same leak for moves before the cut.
 
 | Option | Result |
 |---|---|

@@ -15,7 +15,7 @@
 
 **Wrong guesses.**
 
-- [owners-on-another-mount.md](bugs/owners-on-another-mount.md) dropped the listing of `nobody` since nights would be `partial`. They are not: a lacking attribute is no error.
+- [owners-on-another-mount.md](bugs/mounts-and-views/owners-on-another-mount.md) dropped the listing of `nobody` since nights would be `partial`. They are not: a lacking attribute is no error.
 - Believing only the server's clock seemed to be one line. But that clock is known only by the ctimes that it has shown, so a quiet server's newest files never grew old, and were read twice every night.
   A version that the last snapshot has is now at least as old as that snapshot's end.
 - To list all that changed just before a btrfs snapshot made restores exit with 3 in seven tests, and would for anyone who stops a program and then takes the snapshot. Hence the comparison.

@@ -31,7 +31,7 @@ A directory that could not be met counted as no change, so one could leave a par
 - sshfs answers for a directory's status from a cache, so a pass right after the walk saw no change. Each pass there now waits 21 s.
 - The note of a restless directory overwrote the note that said it was kept. Seed 41 of `KeepTheRulesUnderHarshChurn` found it.
 
-**What is left.** Directories with equal times are in [twins-by-path.md](bugs/twins-by-path.md). A filesystem
+**What is left.** Directories with equal times are in [twins-by-path.md](bugs/stores/twins-by-path.md). A filesystem
 that moves no time when a name changes defeats any proof by stamps.
 
 **Cost.** A still tree: none, but for the wait while its stamps are young, and one more call for each directory then. A busy one: up to six passes and five sweeps,

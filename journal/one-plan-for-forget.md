@@ -1,6 +1,6 @@
 # One plan for `forget`
 
-**The problem.** The command made the extracts of each class, then applied the source's policy, then each class's. Each step listed the snapshots anew, and each guard threw by itself. So steps disagreed, the dry run differed, and one `--force` answered questions that had not been asked ([classes](bugs/a-class-lost-its-months.md), [guards](bugs/force-waived-what-nobody-was-told.md)).
+**The problem.** The command made the extracts of each class, then applied the source's policy, then each class's. Each step listed the snapshots anew, and each guard threw by itself. So steps disagreed, the dry run differed, and one `--force` answered questions that had not been asked ([classes](bugs/erasing/a-class-lost-its-months.md), [guards](bugs/upkeep/force-waived-what-nobody-was-told.md)).
 
 **The plan** is made from one listing, and writes nothing. If it has extracts to make, the real run makes them and plans again. It removes snapshots only by a plan that has none. Guards return questions, and one function asks or answers them all.
 

@@ -1,6 +1,6 @@
 # Asking Lustre's servers which files are open
 
-**The problem.** Lustre logs no write. Release 0.6.0 [counted opens and closes](bugs/open-files-that-stayed-stale.md), which needs `OPEN` in the mask and a failover of every metadata target. Until then it checked every file each night. Lustre leaves `OPEN` out as costly: each read then makes two records, Sheaf's own too, and one site counted ten times as many closes as changes. With `OPEN`, `mdd_close` also logs nothing for an evicted client.
+**The problem.** Lustre logs no write. Release 0.6.0 [counted opens and closes](bugs/changing-trees/open-files-that-stayed-stale.md), which needs `OPEN` in the mask and a failover of every metadata target. Until then it checked every file each night. Lustre leaves `OPEN` out as costly: each read then makes two records, Sheaf's own too, and one site counted ten times as many closes as changes. With `OPEN`, `mdd_close` also logs nothing for an evicted client.
 
 **The rule.** The default mask logs each close after writing. A write before some moment was made through a handle that is then either closed, and so in the log, or open, and so in `mdt.*.exports.*.open_files`. The site's command prints that list before the run opens. Each listed file counts as changed, and the snapshot is dated by the moment of asking.
 
@@ -38,6 +38,6 @@ A real Lustre 2.17.0 in one emulated machine, with two MDTs, the default mask, a
 
 That is a ninth of the requests, and most of the rest do not grow with the tree. The files were made to seem old. On a real site, the two days of watching check each changed file on up to three nights.
 
-**Access ACLs** were tried there too, since an earlier test had seen no record for them. Setting, changing and removing one gave a `CTIME` record after a clear, for files and directories. A second change before the next clear gave none. That is what [the reading of the source](bugs/an-acl-that-lustre-did-not-log.md) had said, and the earlier test had probably met the second case. But [a striped directory's was not saved](bugs/an-acl-of-a-striped-directory.md).
+**Access ACLs** were tried there too, since an earlier test had seen no record for them. Setting, changing and removing one gave a `CTIME` record after a clear, for files and directories. A second change before the next clear gave none. That is what [the reading of the source](bugs/filesystems/an-acl-that-lustre-did-not-log.md) had said, and the earlier test had probably met the second case. But [a striped directory's was not saved](bugs/filesystems/an-acl-of-a-striped-directory.md).
 
 **Tests.** `LustreOpenFiles.*` has the output of `lctl`, `pdsh` and `clush`. `test_lustre_mock.py` has each row above but the eviction, and `test_lustre_log.py` needs a real Lustre. A fifth of the seeded Lustre trials hold old files open and list them. In `simulate nights`, lists fail, and restarts drop handles without a record. Without the check after a restart, 11 of 1,200 seeds fail, and none of the first 300, so the mock is what guards that rule in a short run.

@@ -5,7 +5,7 @@ the same command, `join`, a newer `latest`, a lost scratch, no `--overwrite`, an
 A directory that its user had closed was opened again, with a new secret in it.
 
 Two of the known issues were one history: a file was written during the stop. One test wanted it replaced, and another wanted it kept. Nothing tells garbage from work,
-so [each fix for one](bugs/a-restore-that-stood-still.md) had made the other.
+so [each fix for one](bugs/restores/a-restore-that-stood-still.md) had made the other.
 
 | Option | Verdict |
 |---|---|
@@ -55,4 +55,4 @@ That is two lookups for each name, and one more for each that is replaced. The f
 `test_restore_stop_matrix.py` has seven edits of three kinds of file and four of directories, under thirteen ways to go on, and a seeded kill. `meanwhile_test.cpp` draws a change before any stage,
 while tasks run twice. In `simulate nights` the target is ruined first, and users edit it under all faults. Its first ten failures were the oracle's: a blackout took edits that the users had not synced.
 
-What no program can do is in [the manual's limits](../docs/restore.md#limits).
+What no program can do is in [the manual's limits](../docs/limits.md#restores).

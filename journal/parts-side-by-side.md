@@ -61,7 +61,7 @@ Beginning each record's upload ahead would save a quarter of those, and was not 
 
 ## A thousand jobs
 
-A checkpoint costs about seven writes whatever it saves, since a bundle, a segment and the checkpoint take [three requests each](bugs/one-version-of-a-key.md).
+A checkpoint costs about seven writes whatever it saves, since a bundle, a segment and the checkpoint take [three requests each](bugs/stores/one-version-of-a-key.md).
 
 - Beyond 100 jobs the interval grows with their number, up to 10 s. A crash then loses about 12 s. `./dev bench crowd_writes`, one run each of about a minute: 104,647 requests that write, against 0.4.0's 240,898.
   That is 0.43, and not the fifth that the interval alone would give. The rest is presumably steals, each of which is a checkpoint.

@@ -100,3 +100,35 @@ A fresh clone then took 969 s, with two small builds and some tests beside it, a
 ## The tail
 
 CI's last minutes were one shard under ASan, with `Restore.LargeDirectoriesAndLinkGroupsSpanBatches`. Giving ASan's build priority gained nothing. A profile showed the cause in the tests' own filesystem: for each new link it asked every earlier link's directory who may reach it. With each directory asked once, the test takes 3 s without ASan, where it took 29.
+
+## Groups, and no scrypt
+
+For 0.7.0 the whole run took 1,340 s and 35,400 CPU s, where it had taken 898 s a few hours before.
+
+**Wrong guess:** that a few new tests had made most of that, or that the product had slowed down. Each C++ test was timed alone. The six large programs took 1,570 CPU s in all, of which the five sweeps of `Churn` took 710, and no other test over 22.
+The profiles of `backup_test` and `Churn` are flat: no function has over 7%. The builds and the lint, which grow only with the tree, had each become about 1.4 times dearer, as had the whole. So most of the step was probably the machine. The two commits were not timed in turn.
+
+All figures below are CPU seconds on a busy machine, from one run each. "Before" is the run of 1,340 s unless it says otherwise.
+
+| Change | Gain by itself |
+|---|---|
+| Sources are compiled in groups: the tests in every build, and all under the sanitizers (`unity.cmake`) | The builds with ASan: 4,940 to 2,740. TSan: 2,400 to 1,390. The fuzzers: 710 with their runs, to 385 without. The plain tests: 2,800 to 2,200, since half of theirs is linking. |
+| Tests make their repository with a cheap key from the start (`cheap_init`), and the clock's keeper reads a waiting thread's stack only once | The system tests, with 24 workers: 6,410 to 4,830, and 715 to 543 s. The first run was under `perf`. The keeper's share: one test went from 82 to 26 CPU s, and from 293 to 73 s. |
+| 20 seeds under the sanitizers, in place of 60 | `backup_test` and `catchup_test`, built for coverage: 547 to 359 |
+| ASan notes two frames of each allocation's stack, in the C++ tests | A sample of seeds: 45.2 to 39.0. A failure replays with whole stacks. |
+
+**The whole run** then took 27,200 CPU s, which is 850 s of 32 cores. It lasted 1,178 s, beside other builds and simulations, and was not timed on an idle machine. ASan's C++ tests took 4,410 where they had taken 7,500, its build 3,110, and the system tests 5,320 in place of 6,730. The lint's 4,070 are now the largest part after those.
+
+**Groups.** A time trace of 32 sources under ASan put 61% in the optimiser and the code generator, much of it on the same instances of `std::map`, `encode` and the like. No precompiled header saves that.
+The objection had been that private names must differ between all sources of a target, and that a clash would show only in CI. `tests/unity.py` now reads the names that each source and its headers declare, and keeps those that clash apart, so nothing was renamed.
+What is shipped is still compiled source by source. So is the lint, which alone sees a missing include.
+
+**Seeds.** `SHEAF_SEEDS` replaces a test's own count, so 60 had *raised* that of the dearest tests, which try 12 to 45. By `llvm-cov`, 20 seeds reach 25,739 of the 25,764 lines of `src` that 60 reach, and 18,450 of 18,527 branches. The plain build keeps all seeds, and ASan all of the simulator's.
+
+**The slowest system tests** did not sit out true timeouts, as had been guessed. The two slowest were on the test clock already. In one, hundreds of threads waited for a mount, and the keeper read each one's stack at each step, for 7 ms. The rescans under churn do wait in true time, but use little CPU and begin first.
+
+| Not taken | Why |
+|---|---|
+| Groups or precompiled headers for the lint, which would save over half of its 4,000 | Nothing else would see a missing include |
+| `-fdelayed-template-parsing` for the lint | 53.5 to 47.0 on twelve sources, and templates that nobody uses would go unread |
+| A smaller fake stack, or none, or a smaller quarantine for ASan | 39.0 to 35.7, 33.3 and no further gain. Each finds fewer late uses. |

@@ -6,7 +6,7 @@ night a rescan; one user's drop cost everybody their snapshots; a large director
 **Cause.** A rescan had to look at everything in one run, and read what was owed as it went. One that was cut began again at the root, and was then
 not allowed to close. A pending directory had all its saved names looked up again.
 
-**Fix** (`backup/night/look.h`). The first night of a rescan is as before, but leaves what is owed, and drops of new names, for after its look.
+**Fix** (`backup/night/long_rescan.h`). The first night of a rescan is as before, but leaves what is owed, and drops of new names, for after its look.
 
 - With a lasting log, the next night marks every directory as unseen, owes the root, and follows the log. That is the mechanism which already served
   directories that could not be listed. It gained three rules: an object that keeps its last place is read when it turns up, so is one that moves late,
@@ -28,7 +28,7 @@ make them. A rescan by id cannot keep its place, so without a lasting log a run 
 
 **Costs.** Without a lasting log, a run with a deadline makes one more call for each directory. The marks are one scan of the names, and a row for each directory.
 
-**Tests:** `EqualNights.LoseNothingGainAndEndComplete`, `tests/system/nights/test_long_looks.py`. `Closing.Each*` now judges the nights of one look as one run.
+**Tests:** `EqualNights.LoseNothingGainAndEndComplete`, `tests/system/nights/test_long_rescans.py`. `Closing.Each*` now judges the nights of one look as one run.
 
 **Found in the fix** by a tester who read it, and mended: the night that ends a restless look dropped a directory that had moved behind it, and now keeps
 it as any unproved night does; a night that went on passed over files that a check had found damaged; and a view that the command only picks may be
@@ -36,7 +36,7 @@ older than the command, so there only records prove a directory still. `LongLook
 
 **Trials.** A first backup of 16,000 files in windows of 5 s, with the dates a day apart and default settings, ended `complete` and restored equal after
 17 nights through `simfs://`, 26 through its mount, and 15 on ext4 as a plain user. `EqualNights` fails at its first seeds before this change.
-What a long sweep then found is in [what-long-looks-missed.md](bugs/what-long-looks-missed.md).
+What a long sweep then found is in [what-long-looks-missed.md](bugs/short-nights/what-long-looks-missed.md).
 
 **On release 0.3.0** (36bb3a4) `EqualNights` fails 12 of its first 30 seeds: 8 are not complete in time, 3 lose a copy and 1 loses a name. To build there it had to do
 without its checks of a night's gain and of `supersedes`, whose tables and field that release lacks.

@@ -1,6 +1,6 @@
 # A pull that leaves something out
 
-**The problem.** A pull copied a snapshot whole or not at all. So it stopped for good when each new night carried something on that the copy must not or could not have: [a file that the copy had erased](bugs/a-copy-that-had-erased-more-took-no-pulls.md), or [a damaged last copy](bugs/a-damaged-last-copy-stopped-all-pulls.md).
+**The problem.** A pull copied a snapshot whole or not at all. So it stopped for good when each new night carried something on that the copy must not or could not have: [a file that the copy had erased](bugs/erasing/a-copy-that-had-erased-more-took-no-pulls.md), or [a damaged last copy](bugs/copies/a-damaged-last-copy-stopped-all-pulls.md).
 
 ## Where to cut
 
@@ -31,7 +31,7 @@ Snapshots from before the erasure that had not yet arrived get the erasure itsel
 ## Deleted names
 
 If the source has deleted the files and the origin has not erased them, no new snapshot shows them, but its segments still have the names: in the deletions, and in the rows below those.
-To write every catalog anew after any erasure would never end. So a copy keeps four bytes of a keyed digest of each erased name, and looks for such deletions. Whoever has the master key can test a guessed name against those, as against a receipt's subject. A repository that has pulled nothing of the source stores only [the tops](bugs/erased-names-outside-the-tree.md).
+To write every catalog anew after any erasure would never end. So a copy keeps four bytes of a keyed digest of each erased name, and looks for such deletions. Whoever has the master key can test a guessed name against those, as against a receipt's subject. A repository that has pulled nothing of the source stores only [the tops](bugs/erasing/erased-names-outside-the-tree.md).
 
 ## What it costs
 

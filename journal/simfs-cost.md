@@ -75,3 +75,20 @@ One run each, on a 32-core AMD EPYC virtual machine that other work kept at a lo
 | `diff` | 10 million tiny files, 8 metadata servers on each side | 38 s, 245 CPU s |
 | `churn --files 1000000` | 10 million files, 8 metadata servers | 7 s, 10.0 million log records |
 | `stat` through the mount | one directory, 128 threads | 12,000 and 20,000 a second in two runs |
+
+## The servers, as first measured
+
+Measured on a virtual machine with 32 AMD EPYC cores that other work kept at a load of 50 to 65, with the state in memory.
+CPU times are from `simfs stats`.
+
+| What | Command | Result |
+|---|---|---|
+| Start | `simfs up DIR --files 1200000000 --sizes real --mds 16` | 0.06 s, at a load of 8 |
+| Serial walk | `simfs walk URL --limit 5000` on that cluster | 337 µs a file, at a load of 8 |
+| Operations of a backup | `sheaf backup` of 3 million `tiny` files, 16 and 4 servers, 32 walkers | 2.22 metadata and 3.00 data operations a file |
+| Servers' CPU in it | the same, 3 runs | 5.2 to 5.8 µs a file |
+| Servers' CPU for bytes | `sheaf backup` of `--files 1 --huge-file 4G --oss-rate 0` | 0.65 s a GB |
+| Servers' CPU in a restore | `sheaf restore` of 10 million `tiny` files to 16 and 4 servers, which took 33 s | 27 µs a file, for 3.4 metadata and 1.0 data operations |
+| What they then hold | the same | 550 bytes of journal and 530 bytes of memory a file |
+| Replaying that | `simfs restart DIR` | 3.9 s |
+| 10 million log records | `simfs churn URL --files 1000000` on 16 and 4 servers, with a reader, at a load of 87 | 5.5 s; 780 MB of journal and 620 MB of memory |

@@ -82,4 +82,6 @@ New seeds later failed, 3 of 1,100. Each had lost the lead's machine, with the s
 | The roll call runs while the plan is read | 2 of 4,000 |
 | A shard that it leaves over waits for no idle job | None of the same |
 
-That workload keeps no resume points. A backup's new lead also lists and reads those before it fences, which is two more requests in a row. So by the sum it may need a little over 10 s on a store that is a whole second behind. That was not measured.
+That workload keeps no resume points, which a backup's new lead looks at before it fences. The guess was two more requests in a row. On real processes, with MinIO 0.95 s behind, the store's log showed nine: the plan, the notes of the ledger, the points, the newest point, its plan, the snapshots and the newest of those. The successor's first checkpoint was stored after 15.7 s.
+
+The lead now asks for the notes, the points and its plan at once, and then for the snapshots. If the ledger names the newest point and no snapshot has the run's id or number, that is all. The same checkpoint was then stored after 9.0 s, in one run. `simulate night-takeover` keeps resume points, and passes 1,000 seeds. To start the stage beside these reads was not built, since tasks might then run in a stage that an old ledger has brought back. A server that needs three requests for a checkpoint takes two more.

@@ -42,3 +42,25 @@ The next 30,000 seeds had four failures, of up to 98 s.
 | Mean | 0.5 s | 5.5 s |
 | Worst | 22 s | Under 60 s |
 | Seeds that call a healthy job slow | 10 of 100,000 | None |
+
+## Ten seconds again
+
+For 0.7.0 the aim went back to a slow machine's share and 10 s. One machine of four with a tenth of its CPU and link cost a night 11 to 26 s beyond its share, and a restore 18 to 76 s. A trial had put that down to the patience alone. There were four causes.
+
+| Cause | Change |
+|---|---|
+| The patience of 10 s | 1.5 s, if the idle job is on another machine. On the holder's own, a copy would only double its requests. |
+| The holder's slow link looked like a congested server, so no copy began for 55 s | Congestion counts only while several machines are at work. |
+| A holder that had finished no task had a quota of one, and some task is always nearly done | The quota is at least what it is running, and one more. Without that one, a chain of tasks of 1.7 s won each trial with its last moment, and cost 65 s. |
+| A copy of tasks of 10 s waited 10 s more | The handicap is 2 s at most, and a trial may last 30 s. |
+
+A holder gives nothing away during a trial, and trials now come while a walk is still spreading. So one ends as soon as the holder's tasks have doubled. A loser rests for 30 s at first, and not 2 minutes.
+
+A handicap of always 1 s called a healthy job slow in 6 of 1,500 seeds.
+
+Not built: judging a machine by its requests' delays, without a race. A healthy job that is left with the large files looks the same.
+
+In 2,500 new seeds of `straggler`, 23 cost over 10 s beyond the share, the worst 15.9 s, and none called a healthy job slow. The three that we traced had a machine with a lag of 0.2 to 1.7 s to everybody, so that each of its steals and commits took seconds. The workload's bound is now 20 s.
+
+**A restore's tasks were too long for any race.** Each began 256 files at once, which took 10 s on a link of 6 MB/s, so its limit of 2 s never bit. A task now begins 32, and the next up to four times as many if that ended in time.
+In single runs, a lead that slowed down late then cost 0 s beyond its share in place of 29, and another machine 4 s in place of 12. Shrinking only after a slow task gave 6 and 10 s, since a copy starts on new walkers.

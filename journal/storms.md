@@ -31,7 +31,7 @@ The faults: walkers, jobs, commands and machines are killed or paused; wires are
 | Resumes, and there is a way on | Exit code 0 means `complete`. No command crashes, hangs or fails but as the manual says. After the faults a night is complete, and `check` never finds damage. | A short night exits with 0 |
 
 **What it cannot see.** Its users make no hard links, closed directories, xattrs or layouts; the seasons, the mounts and `simfs judge` have those. It does not compare checkpoints' counts, as `check.py` does, or
-search the store for erased bytes, as `test_erase.py` does. It follows a lost file for one night, not for two rounds. It times nothing.
+search the store for erased bytes, as `test_erase.py` does. It follows a lost file for one night, not for two rounds. It times nothing but deadlines. [The record for 0.7.0](the-record-for-0.7.0.md) has the checks that came later.
 
 ## What it found
 
@@ -81,7 +81,7 @@ Five storms ran side by side on one machine, on 56eb377d, each with 270 s of fau
 
 One planted fault passed in one record. It lay in an extract whose own snapshot had never been restored, and such extracts were compared with nothing. They are now compared with their own first restore.
 
-For 0.7.0, with no excuse for any mode, seeds 7, 4701, 9102 and 9103 hold. Seed 9104 holds after [a mend of the checker](judges-without-closed.md#the-checkers). Seed 9101 found [a joiner's wrong exit code](bugs/a-late-joiner-blamed-the-store.md).
+For 0.7.0, with no excuse for any mode, seeds 7, 4701, 9102 and 9103 hold. Seed 9104 holds after [a mend of the checker](judges-without-closed.md#the-checkers). Seed 9101 found [a joiner's wrong exit code](bugs/stores/a-late-joiner-blamed-the-store.md).
 
 Two short storms on 2b1337c8, after the last mends, hold too.
 
@@ -90,5 +90,5 @@ Each had been written, had then left its name during a short night, and was list
 
 ## The check after errands and the swinging window
 
-Five storms of 240 s ran side by side, two of them on S3. Four held, and one found [an open bug of extracts](bugs/a-lost-directory-that-had-left-the-class.md).
+Five storms of 240 s ran side by side, two of them on S3. Four held, and one found [a bug of extracts](bugs/erasing/a-lost-directory-that-had-left-the-class.md).
 The checker had not ended on one record after six minutes: it followed each way up from a file anew. It now visits each directory once, takes seconds, and gives the same counts and findings for the other four.

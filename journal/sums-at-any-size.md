@@ -37,3 +37,27 @@ In a first backup of 5 million files, the stages from the audit to the packs tak
 | Give each directory its project, so that nothing climbs | A move between projects would rewrite every directory below it |
 | Keep the upper directories in a table of their own | Each early stage of a large night still reads most of the table, which is about 2% of the catalog. But a page holds tens of thousands of rows, so a few lower directories keep that so. A guess is half of the reads. |
 | Let the sums replace the check for cycles | Sharing the stages gains nearly as much, and a fault in the sums then still cannot fail a backup |
+
+## A first backup looks nothing up
+
+**The problem.** With 64 million files the sums took 7.5 s, and with 1.2 billion 52 s. Each stage passed sums up by one level, and looked the parents up among all of tonight's rows. The upper directories lie on every page of those, so each stage read the whole table, and a merge came before it.
+Since the table was large, one task was allowed only 512 postings, which added stages.
+
+**What was built.** Where all is counted anew, the audit also posts to each directory how many subdirectories it has. A directory stays among the postings until they have all reported. Then its row is written, once, and it reports in turn.
+What is left shrinks with each level, nothing is looked up, and one task finishes the last 65,536 rows in memory. The counts only save work: a posting that comes to a finished directory is looked up as in a night, and the last task waits for nobody.
+
+| Other option | Why not |
+|---|---|
+| A scratch table for the upper directories | It is the same problem at a tenth of the size. |
+| A directory's row travels along with a posting to itself | Without the counts it is a guess when to stop, and rows are still written once for each level. |
+| Each task reads its way up to the root, and one stage adds up | Two stages for a night's eight, but every task reads the upper levels, and a large store is short of requests. |
+
+A night's new rows no longer get a merge stage after each level either. They go along with any merge of the postings, or are merged beside the climb.
+
+With their merges, the sums of 16 million files now take 2.2 s for 3.1, and those of 64 million 4.5 for 7.5 ([the runs](merges-that-the-run-waits-for.md#measured)). Most of what is left is the merge of the audit's postings and parents.
+
+**The audit's memory.** At full size a walker reached 877 MiB in the audit. We suspected the segments that it holds for their twins, but those are 24 MiB a task at most. Only the walkers that met directories grew: where their ids lie together, one segment holds
+hundreds of thousands, and each of three tasks kept 200 bytes for every one in a hash table. A task now writes its postings at every 32,768.
+That gained less than we expected: 280 MiB for 310, with 10 million files on one server. The rest is probably the rows that those tasks have written. With 64 million files no process passes 435 MiB, and the full size was not run again.
+
+**A mistake.** The task that finds the projects' tops must finish the climb for itself, since the root has no row yet. It was not given the postings. The test passed as long as its tree happened to be finished by then.

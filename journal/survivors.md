@@ -1,7 +1,7 @@
 # What moved into an unreadable directory was dropped, though its id still answered
 
 **Found by** a tester of nights. A saved project moves into a directory that cannot be listed. The `partial` night had no copy of it.
-This is about sources that open by id; [the others](bugs/moved-into-an-unreadable-directory.md) cannot ask.
+This is about sources that open by id; [the others](bugs/lost-and-kept/moved-into-an-unreadable-directory.md) cannot ask.
 
 **Cause.** The old name is rightly gone, the new one cannot be seen, and what has no name is dropped.
 

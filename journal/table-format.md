@@ -49,3 +49,17 @@ hash of its id.
 Files that were made together have close ids, and share their owner, layout and pack. Hashing scatters them, which costs
 43% in size. It would also leave a directory of 40 million names in one partition. So ranges are cut where they are
 needed, from the segments' indexes, and no partition is fixed anywhere.
+
+## The cost of a row
+
+`build/bin/rows_bench REPOSITORY` on the 4.4 million entries of a simfs tree (`--files 4000000 --sizes tiny`), on one
+core of an AMD EPYC virtual machine; medians of three runs:
+
+| For each entry, which has three rows | |
+|---|---|
+| Stored | 51 bytes, or 33 without the digests of files under 2 KiB |
+| Sorting, compressing and encrypting | 1.3 µs |
+| One merge | 0.9 µs |
+| A scan | 0.3 µs |
+
+A cold lookup in one segment takes two requests: the index, and a page of 512 KiB on S3 or 32 KiB in a directory. A night [fetches less](../docs/engine.md#reading-a-table).

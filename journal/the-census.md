@@ -32,4 +32,4 @@ The page also took the one free place of a test's quota. A census of up to seven
 
 **Tests.** `test_restore_hidden_writes.py`. Of its first 19 cases, 17 failed on the code before.
 
-**What a second tester found.** [Writes close to the beginning or to a rename](bugs/writes-close-to-a-restores-steps.md) were lost, and [a bind mount](bugs/a-restore-behind-a-bind-mount.md) shared no beginning. And the pages take more than their 16 bytes a name in blocks: on ext4, 10,000 names did not fit into 400 KiB. So [a tight target now gets no census](bugs/a-census-took-the-room-of-a-repair.md).
+**What a second tester found.** [Writes close to the beginning or to a rename](bugs/restores/writes-close-to-a-restores-steps.md) were lost, and [a bind mount](bugs/restores/a-restore-behind-a-bind-mount.md) shared no beginning. And the pages take more than their 16 bytes a name in blocks: on ext4, 10,000 names did not fit into 400 KiB. So [a tight target now gets no census](bugs/restores/a-census-took-the-room-of-a-repair.md).

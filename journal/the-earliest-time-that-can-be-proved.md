@@ -9,7 +9,7 @@ a joiner whose clock was up to four days ahead, and a view that was older than t
 |---|---|
 | Remember the last view's identity, as 0.4.0 did | Misses a view that is old when first met, or not frozen |
 | Believe a path that did not exist before the command | A command may mount last week's snapshot there |
-| Give the commands a fresh name | Chosen. It also lets a view be released whose path was never printed, so [the transcripts](bugs/views-on-record.md) went, with their marking shell. |
+| Give the commands a fresh name | Chosen. It also lets a view be released whose path was never printed, so [the transcripts](bugs/mounts-and-views/views-on-record.md) went, with their marking shell. |
 
 The name has no hyphen, since the device mapper doubles those. Any other view is dated by its newest ctime. A scan of the whole catalog for that would not fit into a night's closing, so one stage reads tonight's records alone. If none of them is
 older than the last snapshot's record of the same object, the view has all that snapshot had, and is at least as new. The source could not simply keep the maximum: a file that is unchanged never reaches the code that judges ages.

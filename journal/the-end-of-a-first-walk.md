@@ -91,7 +91,7 @@ On S3 a piece takes up to 1 MiB of each layer, so the flatten has 41 pieces for 
 | That slice only where a table would have fewer than eight pieces | The sums' merges: 2.7 s for 3.6 in the same pair of runs, and 170 more requests | Taken |
 | The audit's tasks of one walker fetch in turn, so that the first twin leaves sooner | 22 s for 25, likewise | Taken |
 
-About a quarter of the flatten's requests, by reckoning, are for indexes, which each walker fetches for itself. The task that cuts the pieces could hand on their blocks' places. That was not built.
+About a quarter of the flatten's requests, by reckoning, are for indexes, which each walker fetches for itself. The task that cuts the pieces could hand on their blocks' places. That was [built later](merges-that-the-run-waits-for.md).
 
 ## CPU
 

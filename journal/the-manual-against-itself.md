@@ -47,7 +47,7 @@ In 0.7.0, what this page calls open or a known issue is mended, or [a limit](lim
 ## Is each limit one?
 
 A model that had not written them went through [the limits](../docs/limits.md) at 9fd7c235, and ran nothing. A loss or a wrong answer is a limit only if no fix is possible.
-An earlier reading found four bugs among them. Three are mended: [root's moves beneath an older mount](bugs/moves-beneath-a-mount-that-is-not-new.md), [an ACL that Lustre did not log](bugs/an-acl-that-lustre-did-not-log.md), and [a view that is days behind](bugs/a-view-of-a-server-that-is-days-behind.md). The fourth is the joiner's.
+An earlier reading found four bugs among them. Three are mended: [root's moves beneath an older mount](bugs/mounts-and-views/moves-beneath-a-mount-that-is-not-new.md), [an ACL that Lustre did not log](bugs/filesystems/an-acl-that-lustre-did-not-log.md), and [a view that is days behind](bugs/mounts-and-views/a-view-of-a-server-that-is-days-behind.md). The fourth is the joiner's.
 
 | Limit | Verdict |
 |---|---|
@@ -66,9 +66,9 @@ Each known issue has an expected failure or a †, and each expected failure tha
 
 These are open, and have neither a row nor an expected failure:
 
-- [A prune on a store that refuses empty objects](bugs/a-dead-run-came-back.md) can delete a run that an old ledger then revives. It takes three faults at once.
-- [A restore's hold](bugs/an-erasure-changed-a-held-snapshot.md) does not wait for lagging listings, as `hold` does.
-- [A stopped pull](bugs/a-pull-left-erased-names-in-its-tables.md) leaves erased names until the next prune.
+- [A prune on a store that refuses empty objects](bugs/engine/a-dead-run-came-back.md) can delete a run that an old ledger then revives. It takes three faults at once.
+- [A restore's hold](bugs/erasing/an-erasure-changed-a-held-snapshot.md) does not wait for lagging listings, as `hold` does.
+- [A stopped pull](bugs/erasing/a-pull-left-erased-names-in-its-tables.md) leaves erased names until the next prune.
 
 ## Promises that became weaker
 

@@ -30,7 +30,7 @@ Single figures are medians.
 
 **What got worse.**
 
-- CPU time rose by a quarter in the full run, and 2.6 times in the night. That is not traced. We suspect the window, whose small pieces wake walkers for a few answers each, and the second set of walkers.
-- A night writes nearly four times as many bytes of tables. That is not traced either; the rows that it copies for later stages are the likely cause.
+- CPU time rose by a quarter in the full run, and 2.6 times in the night. [The causes](wake-ups-and-idle-cores.md) were a search for slow servers before each task, and the window's small packets.
+- A night writes nearly four times as many bytes of tables. We suspected the rows that it copies for later stages, but those bytes were [the errands' checkpoints](errands.md#what-a-night-wrote).
 
 **A wrong guess that hid in the benchmark.** Its nights shift the date, which made every measured delay zero, so no window held in any earlier night of this scene ([errands](errands.md)).

@@ -18,6 +18,6 @@ The staging areas still go first, so late walkers are fenced as before. The note
 **The price** is two stages of one task each, and that a new or empty TARGET stays closed during the last look. So a restore without `--overwrite`, which can undo nothing, finishes its root with the rest.
 
 **What was left.** From the record's removal to the exit there are a few calls and two syncs, and a small restore into a TARGET that cannot be written had no record at all.
-So the third option [was built too](bugs/a-beginning-that-was-lost.md).
+So the third option [was built too](bugs/restores/a-beginning-that-was-lost.md).
 
 **Tests.** `test_restore_after_a_stop.py` aborts in the last look, and kills a small restore as it gives a directory its time. `meanwhile_test.cpp` lists the stages that begin without a record.

@@ -1,6 +1,6 @@
 # Nobody reaches a restored entry whom its saved way shut out
 
-**The problem.** Most private files have mode 0644, and are private by their directory. A restore put them into whatever directory had the name: [five finds](bugs/a-restore-opened-private-homes.md) came of that.
+**The problem.** Most private files have mode 0644, and are private by their directory. A restore put them into whatever directory had the name: [five finds](bugs/restores/a-restore-opened-private-homes.md) came of that.
 Where the restore will give the directory its saved rights, it only has to narrow it earlier. The hard case is one that it may not change: on the way to a `--path`, without `--overwrite`, or changed since the beginning.
 
 | Option | Verdict |

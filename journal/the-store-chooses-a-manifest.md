@@ -1,6 +1,6 @@
 # The store chooses a snapshot's manifest
 
-**The problem.** A swap of the head decided which manifest a snapshot has, and an entry in the store followed. A ledger can go back between the two, and then decides a second time. [A reported snapshot changed.](bugs/a-late-entry-changed-a-snapshot.md)
+**The problem.** A swap of the head decided which manifest a snapshot has, and an entry in the store followed. A ledger can go back between the two, and then decides a second time. [A reported snapshot changed.](bugs/stores/a-late-entry-changed-a-snapshot.md)
 
 | Option | Why, or why not |
 |---|---|
@@ -18,7 +18,7 @@ They leave alone the ballots of a run that the ledger shows as decided, so a ful
 
 An edition is not published that way, since a backup may be building on the earlier one. Prune keeps it instead.
 
-The ledger's word was not enough, since it can come back after a prune. So a publisher also [looks for its fence](bugs/a-dead-run-came-back.md), and an erasure [for holds](bugs/an-erasure-changed-a-held-snapshot.md).
+The ledger's word was not enough, since it can come back after a prune. So a publisher also [looks for its fence](bugs/engine/a-dead-run-came-back.md), and an erasure [for holds](bugs/erasing/an-erasure-changed-a-held-snapshot.md).
 
 **Listings that lag.** To wait before each would add 30 s to every backup on S3. So the first publisher leaves an empty object under a fixed key, and only one who finds that waits. Two who both find none still meet at the head's swap.
 What remains takes a listing that lacks a ballot of the last 30 s, at every member of the store, and within that time either a second loss of the ledger, or an `abort` and a prune.

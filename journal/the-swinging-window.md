@@ -1,5 +1,7 @@
 # The swinging window
 
+[A short queue](a-short-queue.md) has replaced this.
+
 **The problem.** Beside a default backup through the simfs mount, other users' p99 was over 200 times its own, and `ls -l` took 75 times as long. On `simfs://` it was 30 times.
 There were three controllers, and none would do as a default:
 
@@ -11,7 +13,7 @@ There were three controllers, and none would do as a default:
 
 ## The design
 
-Drop the base, and measure what the run itself causes. All walkers swing their load together, and the lead compares the wide phases with the narrow ones. [The manual](../docs/engine.md#windows) has the rules.
+Drop the base, and measure what the run itself causes. All walkers swing their load together, and the lead compares the wide phases with the narrow ones.
 
 If the delay d is convex in what the run has in flight, w, then d(0) is at least d − w·d′. With the elasticity e = w·d′/d, the run so makes the mean delay at most 1/(1 − e) times as long.
 That needs no base, and what does not swing cancels out.

@@ -60,7 +60,7 @@ Times are whole seconds. If the first cut shares one with the run's start, a wri
 | No wait, and that second counts as before the run | 136 of 300 secrets leaked. |
 | Always wait a second | A first backup of 14,000 files in nights of 4 s was not done after 22 nights. |
 | No wait, and a file counts if it is dated in the second of its own late open | Built, and wrong. The scenes passed, but 6 of 1,000 seeds held back a file that was written just before the run, and only opened during it. |
-| Take the cuts again if a suspect is dated in that second | Not built. The guard runs after arbitration, and new cuts must come before it. |
+| Take the cuts again if a suspect is dated in that second | Not built. The guard runs after arbitration, and new cuts must come before it. A log that stands still is [cut again for any late record](wake-ups-and-idle-cores.md#the-guards-second). |
 | Wait unless the log has been idle, and read the day's records meanwhile | Chosen. That backup takes 11 nights. |
 
 An idle log that knows all handles proves that nothing was written before the run, and the position that showed it serves as the first cut. To ask once more cost three of twenty calls in a test of very short nights, which then never ended. On Lustre the same question took 38 seeks where 36 is the bound, and each seek scans the log. So Lustre waits, as it did before.

@@ -73,7 +73,7 @@ Such a project is simply put among those that the round has yet to come to. A di
 At first every undisturbed round did. The drill `bench/projects.py long` then saved none of the small projects' new files on one night in five. Now it saves all ten on each of twelve nights.
 
 **A wrong guess.** To name the project in that table seemed enough. But a night that leaves a directory also marks it as unlisted, and only that keeps the row from advancing if the directory has left its path. Six of 1,500 seasons called a project saved whose name another had taken.
-The same seasons found [an older fault with links](bugs/a-count-older-than-the-name.md).
+The same seasons found [an older fault with links](bugs/changing-trees/a-count-older-than-the-name.md).
 
 **Links between projects** needed no rule of their own. The model forbids a turn to take another project's name unless the file has one link. A cut night already takes no name that it has not seen gone, in any project. `Turns.OneTakesNoLinkFromAnotherProject` plays the model's counterexample, and passed with no change.
 

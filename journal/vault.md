@@ -70,7 +70,7 @@ A model says which snapshots must stay and which must be held. 2,000 seeds passe
 
 ## Speed
 
-[The figures](../docs/performance.md#copies-and-locks) are 2.4 to 15 times restic's. rclone is faster, most of all on a small night. The likely causes are the two passwords that a pull unlocks, its jobs' start, and its scans; that was not profiled.
+[The figures](figures-of-0.5.0.md#copies-and-locks) are 2.4 to 15 times restic's. rclone is faster, most of all on a small night. The likely causes are the two passwords that a pull unlocks, its jobs' start, and its scans; that was not profiled.
 A pull reads every catalog of the vault, as prune does, and would gain from the same [stored marks](pack-table.md#not-built-a-prune-that-reads-what-changed).
 
 ## Two faults where it met `~lost`

@@ -64,8 +64,8 @@ The rest is the disk, which takes 730 MB for these files, and idled until the fi
 The whole restore went from 3.72 and 3.97 s to 3.09 and 3.10, beside tar's 3.18 and 3.39. With 250,000 files it takes 5.77 s (5.40 to 6.07), and tar 6.26 (6.18 to 6.90). That is 0.92, and still just misses 0.9.
 The stage now takes as long as the whole bare program. What is left is the password, and that no file is made until all directories are.
 
-**Not done.** Lustre keeps the staging directories, since a file there gets its layout cheaply from the directory that it is made in. A restore in order has no veil, since its paths are handed over one by one:
-each would need its ancestors mirrored in the veil. Through the simfs mount a restore still takes 37 operations a file.
+**Not done then.** Lustre kept the staging directories, since a file there gets its layout cheaply from the directory that it is made in. A restore in order had no veil, since its paths are handed over one by one.
+[Both have one now](veil-on-parallel-filesystems.md).
 
 **Tests.** `tests/restore/veil_test.cpp` pauses a task in each of its calls. The simulator draws the veil in six of ten restores.
 

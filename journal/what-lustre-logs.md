@@ -15,7 +15,7 @@ A file that moves there after the cut may get a logged name in that one snapshot
 
 No real Lustre was run. **Tests:** `tests/system/sources/test_lustre_mock.py`.
 
-[A power cut that undoes changes](bugs/undone-changes.md) has its own entry.
+[A power cut that undoes changes](bugs/changing-trees/undone-changes.md) has its own entry.
 
 ## A record that is lost at the very end
 
@@ -37,7 +37,7 @@ so they are now counted as on simfs, and the file is looked at every night in be
 An earlier reading of the source stopped at `mdd_acl_set`, which writes no record, and called the case hopeless. But `mdt_reint_setxattr` then sets the ctime, and that gives a `CTIME` record, which the default mask has
 and Sheaf already followed. What loses it is `mdd_changelog_data_store`: it drops a record of times if the object has had any record since records were last purged. Sheaf purges at the end of each night, so the hole was a second
 change between the night's look and its end. Files were covered, since they are watched for two days after a change. Now directories and special files are too (`Capture::watched`), for one more look a night at each.
-**Test:** `test_a_new_access_acl_is_saved`. [Other users of the log](bugs/an-acl-that-lustre-did-not-log.md) left two more holes.
+**Test:** `test_a_new_access_acl_is_saved`. [Other users of the log](bugs/filesystems/an-acl-that-lustre-did-not-log.md) left two more holes.
 
 ## What no client can mend
 

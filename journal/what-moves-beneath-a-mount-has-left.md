@@ -1,6 +1,6 @@
 # What moves beneath a mount has left the source
 
-**Problem.** A saved file is moved into a covered directory. It looks deleted, still exists, and stays in older snapshots only for as long as the policy keeps them. That takes an unmount, a second mount, or a mount that only the backup's machine has. Release 0.6.0 [looked beneath every mount](bugs/moves-beneath-a-mount-that-is-not-new.md) each night.
+**Problem.** A saved file is moved into a covered directory. It looks deleted, still exists, and stays in older snapshots only for as long as the policy keeps them. That takes an unmount, a second mount, or a mount that only the backup's machine has. Release 0.6.0 [looked beneath every mount](bugs/mounts-and-views/moves-beneath-a-mount-that-is-not-new.md) each night.
 
 | That look | |
 |---|---|
@@ -15,7 +15,7 @@
 | Keep every night with a deletion | No snapshot of a source with a mount could ever be forgotten. |
 | Look only as root with lasting ids, in capped tasks | It costs a walk of every covered tree on each night with a deletion, and still misses the rest. |
 
-**Decision.** The source is what its path shows. The look is gone, with about 500 lines. A mount that comes over saved files still keeps them, and so does [a new mount on a night that drops something](bugs/dropped-beneath-a-new-mount.md).
+**Decision.** The source is what its path shows. The look is gone, with about 500 lines. A mount that comes over saved files still keeps them, and so does [a new mount on a night that drops something](bugs/mounts-and-views/dropped-beneath-a-new-mount.md).
 
 **What 0.6.0 stored.** Its record of the mounts was an optional field of the handover, whose number stays reserved. Its doubts are of the kinds that other rules raise too, and end as those do: when the files are seen again, when the mount goes, or by `forget --force`.
 

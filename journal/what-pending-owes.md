@@ -1,6 +1,6 @@
 # What a pending directory is owed
 
-**The problem.** A directory that a night closes before is *pending*, and the next night takes only its new names. That is right if its saved entries were seen, or a log covers them. Three bugs came from the cases in which they were not: [edits that were never saved](bugs/edits-forgotten-after-an-error-and-a-cut.md), and [entries that passed the rules](bugs/pending-directories-and-the-exclude-rules.md). "Pending" and "could not be listed" are one note, so the later of the two replaces the other.
+**The problem.** A directory that a night closes before is *pending*, and the next night takes only its new names. That is right if its saved entries were seen, or a log covers them. Three bugs came from the cases in which they were not: [edits that were never saved](bugs/lost-and-kept/edits-forgotten-after-an-error-and-a-cut.md), and [entries that passed the rules](bugs/short-nights/pending-directories-and-the-exclude-rules.md). "Pending" and "could not be listed" are one note, so the later of the two replaces the other.
 
 | Option | Verdict |
 |---|---|
@@ -15,6 +15,6 @@ So a passing error in a long rescan ends that rescan `partial`, and the next one
 
 With a log the table of unseen directories does that job: a batch that fails puts its directory back there, and a batch that is cut hands its entries on one by one. Every night takes the unseen directories that no note explains, and the seal lists any that remain before it calls a snapshot `complete`.
 
-`walk/debts.cpp` is the one place for all of this.
+`walk/backlog.cpp` is the one place for all of this.
 
 **Why no test saw it.** A batch has 512 entries, and the seeded trees' directories had six. `WideNights` sets the batch to one or two. Its first version drew edits every day and the night's length evenly, and found no bug with a log in 400 seeds: the day's edits used up each short night before the failed directory's turn. With quiet days and lengths drawn by powers of two, 11 of 600 seeds failed, and none of 1,000 after the fix.

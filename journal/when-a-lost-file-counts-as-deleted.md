@@ -7,7 +7,7 @@
 | Rule | For | Against |
 |---|---|---|
 | Only a proof or a person (release 0.6.0; now `--keep-lost never`) | No live file ever loses its copy | The store never shrinks, and the cure disables a better guard |
-| 30 days and two rounds of projects (release 0.5.0) | Simple | It [lost files behind a directory that never lists](bugs/last-copies-expired-by-a-count.md), since such rounds counted |
+| 30 days and two rounds of projects (release 0.5.0) | Simple | It [lost files behind a directory that never lists](bugs/upkeep/last-copies-expired-by-a-count.md), since such rounds counted |
 | 30 days alone | Simplest | A site whose rescan takes six weeks has not looked even once |
 | 30 days and three later whole rescans that could list everything (chosen) | A live file must move during each of them, and lie unseen for a month | It is no proof, so the promise names it |
 

@@ -12,11 +12,11 @@ std::vector<LogLag> lagSince(const std::string& location, ByteView identity, con
                              const LogsResume& last, bool is_open_run) {
   const std::unique_ptr<Source> source = openSource({location});
   ChangeLog* log = source->changeLog();
-  const Kinship kinship = source->kinship(identity);
-  if (kinship == Kinship::kOther) {
+  const SourceMatch source_match = source->source_match(identity);
+  if (source_match == SourceMatch::kOther) {
     fail(Fault::kUnavailable, "{} is not the filesystem that was backed up; is it mounted?", location);
   }
-  const bool same = log != nullptr && kinship == Kinship::kSame && log->logs() == last.logs;
+  const bool same = log != nullptr && source_match == SourceMatch::kSame && log->logs() == last.logs;
   std::vector<LogLag> lags;
   for (size_t index = 0; index < last.logs.size(); ++index) {
     LogLag& lag = lags.emplace_back(LogLag{last.logs[index]});

@@ -9,10 +9,11 @@ bool isFull(const NightFacts& facts) {
   return !facts.base || facts.steps_back || (facts.parameters.full && !facts.last.full_goes_on);
 }
 
-// False if the last night's look is of no use to this one.
+// False if the last night's rescan is of no use to this one.
 bool mayGoOn(const NightFacts& facts) {
   return !isFull(facts) && facts.parameters.has_deadline && facts.last.rules == describeRules(facts.parameters) &&
-         !facts.last.may_lack_names && facts.view_made.value_or(facts.last.look.began) >= facts.last.look.began;
+         !facts.last.may_lack_names &&
+         facts.view_made.value_or(facts.last.rescan_progress.began) >= facts.last.rescan_progress.began;
 }
 
 // What is pending would be read before anything shows that it is excluded now.
@@ -23,9 +24,9 @@ bool logServesNewRules(const NightFacts& facts) {
 
 // Whatever a log or a list says.
 std::optional<std::string> reasonToWalk(const NightFacts& facts) {
-  if (resumesLook(facts)) return "it goes on with the rescan of an earlier night";
+  if (resumesRescan(facts)) return "it goes on with the rescan of an earlier night";
   if (facts.parameters.rescan) return "--rescan was given";
-  if (facts.last.look.put_off) return "--rescan was given to the last run, which had other work first";
+  if (facts.last.rescan_progress.put_off) return "--rescan was given to the last run, which had other work first";
   if (facts.last.rescan_cut_short) return "the last run closed before its rescan had ended";
   if (facts.last.rules != describeRules(facts.parameters) && !logServesNewRules(facts))
     return "the rules for what is left out have changed";
@@ -36,28 +37,28 @@ std::optional<std::string> reasonToWalk(const NightFacts& facts) {
 }
 
 // After another. Nights that gaps keep sending back to the root do as if there were no lasting log.
-uint32_t gapsOfLook(const NightFacts& facts) {
-  const Look& look = facts.last.look;
+uint32_t gapsOfRescan(const NightFacts& facts) {
+  const RescanProgress& rescan_progress = facts.last.rescan_progress;
   // Nights that did without the log have no place in it. If it has kept their reader, it gets another try.
-  const bool has_recovered = look.gaps >= kMostGaps && !facts.last.logs && !look.lost_reader;
-  return facts.base->pending > 0 && !has_recovered ? look.gaps + 1 : 0;
+  const bool has_recovered = rescan_progress.gaps >= kMostGaps && !facts.last.logs && !rescan_progress.lost_reader;
+  return facts.base->pending > 0 && !has_recovered ? rescan_progress.gaps + 1 : 0;
 }
 
 }  // namespace
 
-bool resumesLook(const NightFacts& facts) { return mayGoOn(facts) && facts.last.look.open; }
+bool resumesRescan(const NightFacts& facts) { return mayGoOn(facts) && facts.last.rescan_progress.open; }
 
 std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
   const Handover& last = facts.last;
   const bool full = isFull(facts);
-  const bool resumes = resumesLook(facts);
+  const bool resumes = resumesRescan(facts);
   const bool has_list = facts.parameters.changes.has_value();
   std::optional<std::string> reason = reasonToWalk(facts);
   NightPlan plan;
 
   if (has_list && (resumes || (!reason && !full))) {
     if (!facts.list_flaw) return NightNeed::kListFlaw;
-    plan.list_in_look = resumes && facts.list_flaw->empty();
+    plan.list_in_rescan = resumes && facts.list_flaw->empty();
     if (!resumes && !facts.list_flaw->empty()) reason = facts.list_flaw;
   }
 
@@ -75,20 +76,20 @@ std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
     const bool has_just_looked =
         facts.base->mode == BackupMode::kRescan || (facts.base->mode == BackupMode::kFull && last.stores_again);
     if (logs.flaw) {
-      plan.gaps = gapsOfLook(facts);
+      plan.gaps = gapsOfRescan(facts);
     } else if (!has_list && last.rescan_cut_short) {
-      plan.marks_all = !last.look.marked;
+      plan.marks_all = !last.rescan_progress.marked;
       if (!plan.marks_all && !facts.has_unseen) return NightNeed::kUnseen;
       plan.marked = plan.marks_all || *facts.has_unseen;
-      if (plan.marked) plan.gaps = last.look.gaps;
+      if (plan.marked) plan.gaps = last.rescan_progress.gaps;
       if (plan.marked || !facts.parameters.rescan) reason.reset();
     } else if (!has_list && facts.parameters.rescan && has_just_looked && facts.base->pending > 0) {
-      // Rescans that just fill the nights would leave no time for what is owed.
+      // Rescans that just fill the nights would leave no time for what is outstanding.
       plan.puts_off_rescan = true;
       reason.reset();
     }
   }
-  if (last.look.missed_name) reason = kMissedName;
+  if (last.rescan_progress.missed_name) reason = kMissedName;
   if (!reason) reason = logs.flaw;
   plan.mode = reason ? BackupMode::kRescan : has_list ? BackupMode::kList : BackupMode::kLog;
   plan.reason = reason.value_or("");

@@ -34,18 +34,18 @@ enum class NightNeed : uint8_t { kListFlaw, kLogs, kUnseen };
 
 struct NightPlan {
   BackupMode mode = BackupMode::kFull;
-  std::string reason;         // why it walks, if that needs a word
-  bool list_in_look = false;  // ListState::in_look
-  // For a look from the log: ClosingState::marks_all, Look::marked and Look::gaps.
+  std::string reason;           // why it walks, if that needs a word
+  bool list_in_rescan = false;  // ListState::in_look
+  // For a rescan from the log: WindDownState::marks_all, RescanProgress::marked and RescanProgress::gaps.
   bool marks_all = false;
   bool marked = false;
   uint32_t gaps = 0;
-  bool puts_off_rescan = false;  // Look::put_off
+  bool puts_off_rescan = false;  // RescanProgress::put_off
   bool operator==(const NightPlan&) const = default;
 };
 
 // Whether the night goes on by path from where the last one's look ended. That takes no asking.
-bool resumesLook(const NightFacts& facts);
+bool resumesRescan(const NightFacts& facts);
 std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts);
 
 }  // namespace sheaf

@@ -17,8 +17,8 @@ std::optional<SnapshotInfo> snapshotToBuildOn(Repository& repository, const Back
 
 // Refuses another filesystem than that of the source's last snapshot, unless the parameters accept it. Returns that
 // snapshot's identity, which is empty if it is damaged and the run is a full one.
-Bytes requireKinship(Repository& repository, Source& source, const BackupParameters& parameters,
-                     const SnapshotInfo& last, const std::function<Snapshot()>& load = {});
+Bytes requireSameSource(Repository& repository, Source& source, const BackupParameters& parameters,
+                        const SnapshotInfo& last, const std::function<Snapshot()>& load = {});
 
 // SourceInfo::bearings, if that snapshot has them of this location.
 Bytes bearingsIn(const Snapshot& last, const std::string& location);

@@ -17,8 +17,8 @@ constexpr const char* kLogIsHeld =
     "another user of the change log has never cleared it, so it may leave out new ACLs and times. Have that user "
     "clear it, or deregister the user";
 
-// Why the rolling rescan owes all of the tree. Empty if that is only the last look after a failover.
-std::string whyAllIsOwed(const BackupState& state) {
+// Why the rolling rescan must check all of the tree. Empty if that is only the last rescan after a failover.
+std::string whyAllIsOutstanding(const BackupState& state) {
   const KnownOpens& opens = state.rolling.opens;
   if (!state.catch_up.flaw_of_list.empty() && !opens.since) return state.catch_up.flaw_of_list;
   if (opens.is_held) return kLogIsHeld;
@@ -31,15 +31,15 @@ std::string whyAllIsOwed(const BackupState& state) {
 
 BackupResult backupResultOf(ByteView state) {
   const auto own = decode<BackupState>(state);
-  const bool lacks_opens = own.rolling.owes_all && own.mode == BackupMode::kLog;
-  const std::string why = lacks_opens ? whyAllIsOwed(own) : "";
+  const bool lacks_opens = own.rolling.needs_all && own.mode == BackupMode::kLog;
+  const std::string why = lacks_opens ? whyAllIsOutstanding(own) : "";
   return {.snapshot = own.result,
           .base = own.base,
           .mode = own.mode,
           .rescan_reason = why.empty() ? own.rescan_reason : why,
-          .trust = own.closing.source.trust,
-          .caveats = own.closing.source.caveats,
-          .oldest_review = rotaAfter(own).oldestReview(),
+          .trust = own.wind_down.source.trust,
+          .caveats = own.wind_down.source.caveats,
+          .oldest_review = rescanScheduleAfter(own).oldestReview(),
           .rescan_is_late = own.rolling.is_late,
           .log_lacks_opens = lacks_opens,
           .log_is_behind = own.logged && !own.catch_up.behind.empty(),
@@ -58,13 +58,13 @@ Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std:
 
 bool isWorthAnotherLook(ByteView result, Duration left) {
   const auto state = decode<BackupState>(result);
-  const Look& look = state.closing.look;
-  if (state.closing.lost_log || look.put_off || !state.catch_up.behind.empty()) return true;
-  if (!state.closing.goes_on || state.result.pending > 0) return false;
+  const RescanProgress& rescan_progress = state.wind_down.rescan_progress;
+  if (state.wind_down.lost_log || rescan_progress.put_off || !state.catch_up.behind.empty()) return true;
+  if (!state.wind_down.goes_on || state.result.pending > 0) return false;
   // The next list leads on from here. A second run on a view of no known age would use up the hints for the next view.
-  if (state.list.followed || (state.list.of_view && !state.closing.source.made)) return false;
+  if (state.list.followed || (state.list.of_view && !state.wind_down.source.made)) return false;
   // The passes can take as long as the walk.
-  return state.result.verdict != Verdict::kComplete || std::chrono::milliseconds(2 * look.spent_ms) < left;
+  return state.result.verdict != Verdict::kComplete || std::chrono::milliseconds(2 * rescan_progress.spent_ms) < left;
 }
 
 }  // namespace sheaf

@@ -17,7 +17,7 @@ struct BackupResult {
   std::vector<std::string> caveats;   // likewise
   std::optional<Time> oldest_review;  // as in the snapshot's RunFacts
   bool rescan_is_late = false;        // likewise
-  bool log_lacks_opens = false;       // so the rolling rescan owes all of the tree
+  bool log_lacks_opens = false;       // so the rolling rescan must check all of the tree
   bool log_is_behind = false;         // it was too long to be read to its end
   bool logged = false;                // a change log covers it
   bool restarted = false;             // its walk, as after a gap in the log
@@ -30,8 +30,8 @@ BackupResult backupResultOf(ByteView state);
 // `rescan_reason` used.
 Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std::string& rescan_reason);
 
-// Whether a run that has ended a look of several nights should be followed at once by another, for the changes since it
-// began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log, or put off a
+// Whether a run that has ended a rescan of several nights should be followed at once by another, for the changes since
+// it began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log, or put off a
 // rescan, is followed by a rescan. One whose log is behind is followed by more of that.
 bool isWorthAnotherLook(ByteView result, Duration left);
 

@@ -7,7 +7,7 @@
 #include <set>
 #include <span>
 
-#include "backup/kinship.h"
+#include "backup/source_match.h"
 #include "source/view.h"
 
 namespace sheaf {

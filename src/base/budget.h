@@ -30,6 +30,10 @@ class Budget {
 
   // Waits its turn. A request above the capacity is served once it has the budget to itself.
   [[nodiscard]] Lease take(size_t amount = 1);
+  void resize(size_t capacity) {
+    capacity_ = capacity;
+    wakeWaiters();
+  }
   size_t used() const { return used_; }
 
  private:

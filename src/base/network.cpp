@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 #include <system_error>
+#include <utility>
 
 #include "base/arrival_clock.h"
 #include "base/error.h"
@@ -32,12 +33,14 @@ class SocketStream : public Stream {
 
   size_t read(char* out, size_t capacity) override {
     while (true) {
+      if (is_drained_) waitReadable(socket_.get());
       const Instant tried = now();
       const ssize_t count = receive(out, capacity);
+      if (count < 0 && errno != EAGAIN && errno != EINTR) failConnection("connection lost");
+      // After a short read, the next try would nearly always be in vain.
+      is_drained_ = std::cmp_less(count, capacity);
+      if (is_drained_) arrivals_.noteEmpty(tried);
       if (count >= 0) return count;
-      if (errno != EAGAIN && errno != EINTR) failConnection("connection lost");
-      arrivals_.noteEmpty(tried);
-      waitReadable(socket_.get());
     }
   }
 
@@ -78,6 +81,7 @@ class SocketStream : public Stream {
   }
 
   Descriptor socket_;
+  bool is_drained_ = false;
   ArrivalClock arrivals_;
   Duration last_wait_{};
 };

@@ -21,6 +21,7 @@
 #include "base/cgroup.h"
 #include "base/error.h"
 #include "base/fiber.h"
+#include "base/shared_numbers.h"
 
 namespace sheaf {
 namespace {
@@ -118,6 +119,8 @@ std::unique_ptr<Process> spawnSelf(const std::vector<std::string>& arguments, De
   } else {
     posix_spawn_file_actions_addopen(&actions, kParentMemory, "/", O_PATH, 0);
   }
+  if (const Descriptor& numbers = sharedNumbersMemory())
+    posix_spawn_file_actions_adddup2(&actions, numbers.get(), kInheritedNumbers);
   pid_t pid = 0;
   const int code = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, argv.data(), environmentOfChild().data());
   posix_spawn_file_actions_destroy(&actions);
@@ -131,6 +134,7 @@ std::unique_ptr<Stream> parentStream() {
   if (fstat(kParentSocket, &status) != 0 || !S_ISSOCK(status.st_mode)) {
     fail(Fault::kUsage, "this command is started by other commands only");
   }
+  inheritSharedNumbers();
   // A parent that died before this call shows as a closed socket.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, program_invocation_short_name);

@@ -22,13 +22,13 @@ void makeHuge(std::span<char> room) {
 
 }  // namespace
 
-Descriptor makeSharedMemory() {
+Descriptor makeSharedMemory(size_t bytes) {
   rlimit file_size{};
-  if (getrlimit(RLIMIT_FSIZE, &file_size) != 0 || file_size.rlim_cur < kAllBytes) return {};
+  if (getrlimit(RLIMIT_FSIZE, &file_size) != 0 || file_size.rlim_cur < bytes) return {};
   Descriptor memory(memfd_create("sheaf-buffers", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   // If it could shrink, the child could make its parent crash.
-  const bool made =
-      memory && ftruncate(memory.get(), kAllBytes) == 0 && fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK) == 0;
+  const bool made = memory && ftruncate(memory.get(), static_cast<off_t>(bytes)) == 0 &&
+                    fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK) == 0;
   return made ? std::move(memory) : Descriptor();
 }
 

@@ -18,7 +18,7 @@ constexpr size_t kSharedSlotBytes = 18 * kMiB;
 constexpr size_t kSharedSlots = 8;
 
 // The parent's side. An empty descriptor if the machine gives none.
-Descriptor makeSharedMemory();
+Descriptor makeSharedMemory(size_t bytes = kSharedSlots * kSharedSlotBytes);
 // Maps the first `size` bytes of a slot, for reading. They stay if the child dies. Throws Error(kDamaged) if there are
 // no such bytes.
 Buffer mapSharedSlot(const Descriptor& memory, uint64_t slot, uint64_t size, std::function<void()> release);

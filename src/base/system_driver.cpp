@@ -16,6 +16,7 @@
 #include "base/driver.h"
 #include "base/error.h"
 #include "base/load.h"
+#include "base/trace.h"
 
 namespace sheaf {
 namespace {
@@ -161,7 +162,9 @@ class SystemDriver : public Driver {
     // No fiber is running, so there is nobody to throw to.
     SHEAF_ASSERT(count >= 0 || errno == EINTR);
     const Instant woke = now();
-    noteIdleTime(wait > 0s || !deadline ? woke - time : 0s, woke - polled_);
+    const Duration slept = wait > 0s || !deadline ? woke - time : 0s;
+    noteIdleTime(slept, woke - polled_);
+    traceSleep(slept);
     polled_ = woke;
     for (int i = 0; i < count; ++i) dispatch(events[i].data.fd, events[i].events);
   }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <array>
 
 namespace sheaf {
 namespace {
@@ -121,12 +122,28 @@ void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares, bool
 }
 
 std::vector<Meter> Throttle::laggards() const {
+  std::array<uint64_t, static_cast<size_t>(DelayKind::kCalls) + 1> widest{};
+  const auto widestLike = [&](const Window& window) -> uint64_t& {
+    return widest.at(static_cast<size_t>(window.kind()));
+  };
+  for (const Window& each : windows_) widestLike(each) = std::max(widestLike(each), each.width());
   std::vector<Meter> found;
   for (Meter meter = meterOfServer(0); meter < windows_.size(); ++meter) {
-    const auto is_ahead = [&](const Window& other) { return windows_[meter].lagsBehind(other); };
-    if (windows_[meter].holds() && std::ranges::any_of(windows_, is_ahead)) found.push_back(meter);
+    if (windows_[meter].lagsBehind(widestLike(windows_[meter]))) found.push_back(meter);
   }
   return found;
+}
+
+std::vector<Meter> Throttle::stalled() const {
+  std::vector<Meter> servers;
+  std::optional<Duration> quickest;
+  for (Meter meter = meterOfServer(0); meter < windows_.size(); ++meter) {
+    if (windows_[meter].kind() == DelayKind::kData) continue;
+    servers.push_back(meter);
+    if (const auto time = windows_[meter].callTime()) quickest = std::min(quickest.value_or(*time), *time);
+  }
+  std::erase_if(servers, [&](Meter meter) { return !quickest || !windows_[meter].stalls(*quickest); });
+  return servers;
 }
 
 void Throttle::readCounters() {
@@ -147,7 +164,7 @@ void Throttle::readCounters() {
   }
 }
 
-// Counters are read as a slice ends, so that no reading has two phases.
+// Counters are read as a slice ends, so that no reading is partly of a dip.
 Duration Throttle::untilReport() const {
   if (!readsCounters()) return kWindowTick;
   return kWindowTick - (now().time_since_epoch() + shares_->front().clock_us * 1us) % kWindowTick;

@@ -70,6 +70,8 @@ class Throttle {
   void countBy(std::function<ClientCounters()> read) { read_counters_ = std::move(read); }
   // The servers that lag behind another.
   std::vector<Meter> laggards() const;
+  // The metadata servers that are down or very slow, while another answers.
+  std::vector<Meter> stalled() const;
   std::vector<Delays> takeDelays();
   // Until the next call of that.
   Duration untilReport() const;

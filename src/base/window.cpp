@@ -6,6 +6,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/trace.h"
+
 namespace sheaf {
 namespace {
 
@@ -13,17 +15,31 @@ namespace {
 constexpr Duration kInUse = 250ms;
 constexpr Duration kJustHeld = 60ms;
 constexpr Duration kLeastPatience = 500ms;
+// A cycle is as long as so many dips.
+constexpr int64_t kDipsInCycle = 10;
 
 }  // namespace
 
-// Which of the two comes first is drawn, so that nothing periodic is taken for the run's doing.
-bool isWidePhase(int64_t phase) {
-  const int64_t pair = phase / 2;
-  return (XXH3_64bits(&pair, sizeof pair) + phase) % 2 != 0;
+// Each cycle has one. Its end is drawn, so that nothing periodic is taken for the run's doing. Separate runs draw the
+// same ends, even if some have longer dips.
+int64_t nextDip(int64_t slice, int64_t dip_slices) {
+  const int64_t cycle = kDipsInCycle * dip_slices;
+  for (int64_t last = (slice / cycle + 1) * cycle;; last += cycle) {
+    const int64_t end = last - static_cast<int64_t>(XXH3_64bits(&last, sizeof last) % kDipsInCycle);
+    if (end > slice) return end - dip_slices;
+  }
 }
 
-double WindowShare::swingAt(Duration time) const {
-  return phase_slices == 0 || isWidePhase(time / (static_cast<int64_t>(phase_slices) * kWindowTick)) ? 1 : kNarrowShare;
+double WindowShare::partAt(Duration time) const {
+  const int64_t slice = time / kWindowTick;
+  return dip_slices > 0 && slice >= nextDip(slice, static_cast<int64_t>(dip_slices)) ? kDipShare : 1;
+}
+
+Duration WindowShare::partLasts(Duration time) const {
+  if (dip_slices == 0) return Duration::max();
+  const auto length = static_cast<int64_t>(dip_slices);
+  const int64_t dip = nextDip(time / kWindowTick, length);
+  return (time < dip * kWindowTick ? dip : dip + length) * kWindowTick - time;
 }
 
 void Delays::add(const SliceSums& more) {
@@ -31,6 +47,7 @@ void Delays::add(const SliceSums& more) {
     if (each.slice != more.slice || each.kind != more.kind) continue;
     each.count += more.count;
     each.log_sum += more.log_sum;
+    each.square_sum += more.square_sum;
     return;
   }
   slices.push_back(more);
@@ -59,10 +76,10 @@ Delays Window::takeDelays() {
   return std::exchange(delays_, {.own = delays_.own});
 }
 
-// Those are overdue that have been out for one or two such spans. A pair of phases is many round trips long.
+// Those are overdue that have been out for one or two such spans. A dip is longer than a round trip.
 void Window::findOverdue(Instant time) {
   if (time - last_look_ <
-      std::max<Duration>(kLeastPatience, 2 * static_cast<int64_t>(share_->phase_slices) * kWindowTick))
+      std::max<Duration>(kLeastPatience, 4 * static_cast<int64_t>(share_->dip_slices) * kWindowTick))
     return;
   look_before_ = std::exchange(last_look_, time);
   overdue_ += aging_;
@@ -74,14 +91,13 @@ void Window::takeTurn(Instant time) {
   const Instant due = limit_ == 0 && waiting_ > 0 ? std::max(turn_ends_, time - kLeastPatience) : time;
   const Duration clock = leadsTime(due);
   const Duration ring = share_->ring_us * 1us;
-  const Duration phase = share_->phase_slices * kWindowTick;
   double pieces = static_cast<double>(share_->requests) / WindowShare::kUnit / static_cast<double>(share_->piece);
-  pieces *= share_->swingAt(clock);
+  pieces *= share_->partAt(clock);
   const auto turn = std::chrono::duration_cast<Duration>(ring * (pieces - std::floor(pieces)));
   const Duration offset = ring * static_cast<int64_t>(share_->rank) / static_cast<int64_t>(share_->walkers);
   const Duration place = (clock + offset) % ring;
   limit_ = share_->piece * (static_cast<size_t>(pieces) + (place < turn ? 1 : 0));
-  const Duration length = std::min((place < turn ? turn : ring) - place, phase > 0s ? phase - clock % phase : ring);
+  const Duration length = std::min((place < turn ? turn : ring) - place, share_->partLasts(clock));
   turn_ends_ = (limit_ > 0 ? time : due) + length;
 }
 
@@ -91,6 +107,7 @@ size_t Window::awaitRoom(size_t wanted) {
   if (waiting_ == 0 && used_at_ >= turn_ends_) takeTurn(used_at_);
   if (waiting_ == 0 && hasRoom(wanted)) return wanted;
   ++waiting_;
+  const Traced traced(Activity::kWindow);
   const absl::Cleanup leave = [this] {
     --waiting_;
     held_at_ = used_at_ = now();
@@ -106,22 +123,39 @@ size_t Window::awaitRoom(size_t wanted) {
   return wanted;
 }
 
-bool Window::lagsBehind(const Window& other) const {
+bool Window::lagsBehind(uint64_t width) const {
   constexpr uint64_t kFactor = 3;
-  if (!holds() || (waiting_ == 0 && now() - held_at_ > kInUse)) return false;
-  if (other.used_at_ == Instant() || other.delays_.own != delays_.own) return false;
-  return !other.holds() || other.share_->requests > kFactor * share_->requests;
+  return holds() && width > kFactor * share_->requests && (waiting_ > 0 || now() - held_at_ <= kInUse);
+}
+
+bool Window::isSilent() const {
+  constexpr Duration kSilence = 1s;
+  return in_flight_ > 0 && now() - heard_at_ > std::max(kSilence, 4 * call_time_);
+}
+
+std::optional<Duration> Window::callTime() const {
+  return call_time_ > 0s && !isSilent() ? std::optional(call_time_) : std::nullopt;
+}
+
+bool Window::stalls(Duration quickest) const {
+  constexpr Duration kSlowCall = 100ms;
+  constexpr int kFactor = 10;
+  return holds() && (isSilent() || (waiting_ > 0 && call_time_ > std::max(kSlowCall, kFactor * quickest)));
 }
 
 void Window::note(DelayKind kind, uint64_t count, double microseconds, Instant time) {
-  const auto log = static_cast<int64_t>(std::log(std::max(microseconds, 1.0)) * SliceSums::kUnit);
-  delays_.add(SliceSums{kind, leadsTime(time) / kWindowTick, count, log * static_cast<int64_t>(count)});
+  const double log = std::log(std::max(microseconds, 1.0));
+  const auto times = [&](double each) { return count * static_cast<uint64_t>(each * SliceSums::kUnit); };
+  delays_.add(SliceSums{kind, leadsTime(time) / kWindowTick, count, times(log), times(log * log)});
 }
 
 void Window::noteAnswered(Instant sent, Instant heard, Duration delay, double weight) {
   size_t& of_its_age = sent < look_before_ ? overdue_ : aging_;
   if (sent < last_look_ && of_its_age > 0) --of_its_age;
   noteLost(1);
+  traceLatency(delays_.own == DelayKind::kData ? Activity::kDataRequest : Activity::kMetadataRequest, delay);
+  heard_at_ = heard;
+  call_time_ += (heard - sent - call_time_) / 8;
   if (!share_) return;
   delays_.busy_us += (heard - sent) / 1us;
   note(delays_.own, 1, toSeconds(delay) * 1e6 / weight, delays_.own == DelayKind::kCalls ? heard : sent + delay);

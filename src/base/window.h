@@ -13,9 +13,10 @@ namespace sheaf {
 // How often delays are reported, in a run of few jobs. The lead's clock is cut into *slices* of this length.
 constexpr Duration kWindowTick = 20ms;
 
-// A window *swings*: slices make up phases, and in one phase of each pair all walkers use only this part of it.
-constexpr double kNarrowShare = 0.7;
-bool isWidePhase(int64_t phase);
+// For a tenth of the time a window *dips*: all walkers use only this part of their shares, so that its queue drains.
+constexpr double kDipShare = 0.5;
+// The first slice of the dip that has not ended by `slice`, if dips last so many slices.
+int64_t nextDip(int64_t slice, int64_t dip_slices);
 
 // What has been timed. Each kind of delay is judged by itself.
 enum class DelayKind : uint8_t {
@@ -30,12 +31,13 @@ constexpr double kWeightOfACall = 10;
 
 // The answers that came in one slice.
 struct SliceSums {
-  static constexpr double kUnit = 1e3;
+  static constexpr double kUnit = 1e5;
 
   DelayKind kind = DelayKind::kMetadata;
   int64_t slice = 0;
   uint64_t count = 0;
-  int64_t log_sum = 0;  // of their microseconds, times kUnit. In a mean of logarithms a stall weighs little.
+  uint64_t log_sum = 0;     // of their microseconds, times kUnit. In a mean of logarithms a stall weighs little.
+  uint64_t square_sum = 0;  // of those logarithms, times kUnit
 };
 
 // What some walkers have seen of one server since they last said so.
@@ -66,8 +68,8 @@ struct WindowShare {
   uint64_t ring_us = 50'000;
   uint64_t walkers = 1;
   uint64_t rank = 0;
-  uint64_t phase_slices = 0;  // with none it does not swing
-  bool holds = true;          // if not, delays are only measured
+  uint64_t dip_slices = 0;  // with none it has no dips
+  bool holds = true;        // if not, delays are only measured
   bool reads_counters = false;
 
   // From the lead to a job, `rank` is the first of so many that the job gives out. Other walkers get `newcomers`.
@@ -76,8 +78,9 @@ struct WindowShare {
   // From a job to its walker: the lead's clock less this machine's steady one.
   int64_t clock_us = 0;
 
-  // The part of it that holds at this time of the lead's.
-  double swingAt(Duration time) const;
+  // The part of it that holds at this time of the lead's, and for how long.
+  double partAt(Duration time) const;
+  Duration partLasts(Duration time) const;
   bool operator==(const WindowShare&) const = default;
 };
 
@@ -93,9 +96,19 @@ class Window {
   size_t awaitRoom(size_t wanted);
   bool hasRoom(size_t wanted) const { return !holds() || counted() + wanted <= limit_; }
   bool holds() const { return share_ && share_->holds; }
-  // Whether this one keeps requests waiting, while that one has been used and takes several times as many.
-  bool lagsBehind(const Window& other) const;
-  void noteSent() { ++in_flight_; }
+  DelayKind kind() const { return delays_.own; }
+  // The requests of its share: none until it is used, and any number unless it holds.
+  uint64_t width() const { return used_at_ == Instant() ? 0 : holds() ? share_->requests : UINT64_MAX; }
+  // Whether this one keeps requests waiting, while another of that width takes several times as many.
+  bool lagsBehind(uint64_t width) const;
+  // How long its requests have lately taken. Nothing if it has had none, or its server has stopped answering.
+  std::optional<Duration> callTime() const;
+  // Whether its server has stopped answering, or keeps requests waiting and takes far longer than `quickest`.
+  bool stalls(Duration quickest) const;
+  size_t inFlight() const { return in_flight_; }
+  void noteSent() {
+    if (in_flight_++ == 0) heard_at_ = now();
+  }
   // A request has held its place from `sent` until `heard`. The server's part of that was `delay`.
   void noteAnswered(Instant sent, Instant heard, Duration delay, double weight = 1);
   // For requests that will get no answer.
@@ -125,6 +138,7 @@ class Window {
 
   size_t counted() const { return in_flight_ - std::min(overdue_, kMostOverdue); }
   Duration leadsTime(Instant time) const { return time.time_since_epoch() + share_->clock_us * 1us; }
+  bool isSilent() const;
   void findOverdue(Instant time);
   void takeTurn(Instant time);
   void note(DelayKind kind, uint64_t count, double microseconds, Instant time);
@@ -137,6 +151,8 @@ class Window {
   size_t waiting_ = 0;
   Instant used_at_;
   Instant held_at_;
+  Instant heard_at_;      // the last answer, or the first request since none was out
+  Duration call_time_{};  // smoothed
   // The last two looks for overdue requests, and how many of those that left between them are still out.
   Instant last_look_;
   Instant look_before_;

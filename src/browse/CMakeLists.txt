@@ -1,1 +1,1 @@
-sheaf_library(browse sheaf_catalog sheaf_fuse)
+sheaf_library(browse sheaf_catalog sheaf_fuse sheaf_target)

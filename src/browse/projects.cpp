@@ -26,18 +26,7 @@ ProjectRow rowOfWhole(const Snapshot& snapshot) {
   return row;
 }
 
-// A row without files may stand for a project of which nothing is saved.
-void judgeEmpty(SnapshotReader& snapshot, std::span<Project> projects) {
-  std::vector<Project> empty;
-  for (auto& [path, row] : projects) {
-    if (path.empty()) row.has_empty_source = snapshot.snapshot().info.files == 0;
-    if (path.empty() || row.files > 0) continue;
-    empty.push_back({path, row});
-    if (holdsOnlyMounts(snapshot, row.id)) row = {.id = row.id, .mounts = 1};
-  }
-  const LostParts parts = lostPartsOf(snapshot, std::move(empty));
-  for (auto& [path, row] : projects) row.is_only_in_lost = parts.contains(path);
-}
+}  // namespace
 
 std::optional<Project> storedProjectAt(SnapshotReader& snapshot, ByteView path) {
   Bytes key;
@@ -49,7 +38,17 @@ std::optional<Project> storedProjectAt(SnapshotReader& snapshot, ByteView path) 
   return std::nullopt;
 }
 
-}  // namespace
+void judgeEmpty(SnapshotReader& snapshot, std::span<Project> projects) {
+  std::vector<Project> empty;
+  for (auto& [path, row] : projects) {
+    if (path.empty()) row.has_empty_source = snapshot.snapshot().info.files == 0;
+    if (path.empty() || row.files > 0) continue;
+    empty.push_back({path, row});
+    if (holdsOnlyMounts(snapshot, row.id)) row = {.id = row.id, .mounts = 1};
+  }
+  const LostParts parts = lostPartsOf(snapshot, std::move(empty));
+  for (auto& [path, row] : projects) row.is_only_in_lost = parts.contains(path);
+}
 
 std::vector<Project> readProjects(SnapshotReader& snapshot) {
   std::vector<Project> projects;
@@ -192,8 +191,19 @@ void sortWorstFirst(std::vector<Project>& projects, Time due) {
 ProjectCounts countProjects(const std::vector<Project>& projects, const std::vector<Vanished>& vanished, Time due) {
   ProjectCounts counts;
   for (const Vanished& each : vanished) counts.vanished += each.night.projects;
-  for (const auto& [path, row] : projects) counts.add(path, stateOf(row, due));
+  for (const auto& [path, row] : projects) {
+    counts.add(path, stateOf(row, due));
+    counts.mass_changed += !row.mass_changes.empty();
+  }
   return counts;
+}
+
+const MassChange* lastNightsMassChange(const ProjectRow& row, const SnapshotInfo& newest) {
+  constexpr int64_t kDaySeconds = int64_t{24} * 3600;
+  const auto first = std::ranges::find_if(row.mass_changes, [&](const MassChange& change) {
+    return change.snapshot == newest.id || change.noticed.seconds > wallClock().seconds - kDaySeconds;
+  });
+  return first == row.mass_changes.end() ? nullptr : &*first;
 }
 
 }  // namespace sheaf

@@ -26,6 +26,10 @@ inline Time usualDueTime() { return {wallClock().seconds - int64_t{kUsualMaxAgeH
 std::vector<Project> readProjects(SnapshotReader& snapshot);
 std::vector<Project> readProjects(Repository& repository, const SnapshotInfo& info);
 
+// That step alone. It changes only the rest, and rows without files: those may stand for a project of which nothing is
+// saved.
+void judgeEmpty(SnapshotReader& snapshot, std::span<Project> projects);
+
 // The same for a verdict on their safety. In a source's newest snapshot, each file that a check or a drill has found
 // damaged counts as an error of its project.
 std::vector<Project> readProjectsWithDamage(Repository& repository, const SnapshotInfo& info);
@@ -49,6 +53,8 @@ std::vector<Vanished> vanishedSince(Repository& repository, const SnapshotInfo& 
 
 // The project that the path is, or lies in. A directory above the projects lies in none.
 std::optional<Project> projectAt(SnapshotReader& snapshot, ByteView path);
+// The same for its path and its id alone.
+std::optional<Project> storedProjectAt(SnapshotReader& snapshot, ByteView path);
 
 // Whether doubts about the whole tree do not concern that path, since it lies in a proved project.
 bool isProvedAt(SnapshotReader& snapshot, ByteView path);
@@ -59,5 +65,7 @@ const Project& projectNamed(const std::vector<Project>& projects, ByteView name)
 // The worst state first, and within one the longest unsaved.
 void sortWorstFirst(std::vector<Project>& projects, Time due);
 ProjectCounts countProjects(const std::vector<Project>& projects, const std::vector<Vanished>& vanished, Time due);
+// The first that the last 24 hours have found, or else the source's newest snapshot, whose row this is. May be null.
+const MassChange* lastNightsMassChange(const ProjectRow& row, const SnapshotInfo& newest);
 
 }  // namespace sheaf

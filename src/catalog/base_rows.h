@@ -31,6 +31,8 @@ class BaseRowWriter {
   bool addObjectRow(const Row& row);
   // After all of them.
   void endObject();
+  // Whether the rows that the task has read of this id are the base's.
+  bool copies() const { return copies_; }
 
  private:
   std::optional<Cursor> written_;

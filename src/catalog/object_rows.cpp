@@ -26,6 +26,12 @@ bool fits(const ContentRef& content, const std::vector<Span>& spans, Span part) 
   return bytes == content.size && reached <= part.offset + part.size;
 }
 
+void addDigest(std::optional<uint64_t>& sum, const ContentRef& content, const ContentDigest& part, uint64_t offset) {
+  if (content.size == 0 || !sum) return;
+  if (part.empty() || part.algorithm != ContentDigest::kBlake3) return sum.reset();
+  *sum += XXH3_64bits_withSeed(part.bytes.data(), std::min(part.bytes.size(), sizeof(uint64_t)), offset);
+}
+
 bool hasWholeContents(const ObjectRows& object) {
   const ObjectRecord& record = *object.record;
   const uint64_t size = record.attributes.size;
@@ -45,6 +51,7 @@ void ObjectRows::add(const Row& row, const ContentHook& content) {
   has_rows = true;
   if (key.part == ObjectPart::kRecord) {
     record = decodeRecord(row.value);
+    addDigest(digest, record->content, record->digest, 0);
     if (content && record->content.size != 0) content(id, record->content);
   } else if (key.part == ObjectPart::kBacklink) {
     ++names;
@@ -56,6 +63,7 @@ void ObjectRows::add(const Row& row, const ContentHook& content) {
     const auto chunk = decode<Chunk>(row.value);
     chunks_fit &= key.second == chunks_end && fits(chunk.content, chunk.spans, {key.second, chunk.size});
     chunks_end = key.second + chunk.size;
+    addDigest(digest, chunk.content, chunk.digest, key.second);
     if (content && chunk.content.size != 0) content(id, chunk.content);
   } else if (record && record->unfinished && record->unfinished->attempt == key.first) {
     const ContentRef kept = decode<Chunk>(row.value).content;

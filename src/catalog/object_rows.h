@@ -35,6 +35,8 @@ struct ObjectRows {
   uint64_t chunks_end = 0;
   bool chunks_fit = true;
   bool unused_chunks = false;
+  // Stands for all of its contents, unless a part of them has no digest of today's algorithm.
+  std::optional<uint64_t> digest = 0;
 
   FileType type() const { return record ? record->attributes.type : FileType::kUnknown; }
   // `content` may be empty.

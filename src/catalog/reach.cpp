@@ -8,7 +8,8 @@ namespace {
 constexpr size_t kMostRemembered = 250'000;
 // Dropping leaves is a scan, but following parents looks single rows up, each in every layer.
 constexpr size_t kFollowedDepth = 4;
-constexpr uint64_t kRowsPerTask = 65536;
+constexpr uint64_t kScannedInTask = 196608;
+constexpr uint64_t kFollowedInTask = 65536;
 constexpr char kHasEntries = '\2';
 
 // The keys of kParentsTable. A row of the second kind holds the id's own parent.
@@ -18,7 +19,9 @@ Bytes hasEntriesKey(ObjectId id) { return idKey(id) + kHasEntries; }
 
 }  // namespace
 
-Partitioning reachPartitioning(AuditTask kind) { return {kind, kRowsPerTask, kIdBytes, UINT16_MAX}; }
+Partitioning reachPartitioning(AuditTask kind) {
+  return {kind, kind == AuditTask::kDropLeaves ? kScannedInTask : kFollowedInTask, kIdBytes, UINT16_MAX};
+}
 
 void CycleFinder::follow(ObjectId from, Step& step) {
   std::set<ObjectId> passed;
@@ -76,7 +79,7 @@ void Reach::run(const Task& task, Step& step) {
   if (spawnPartitions(parents_, range, reachPartitioning(kind), step)) return;
   std::optional<ObjectId> last_parent;
   std::optional<ObjectId> last_directory;
-  for (Cursor rows = parents_.scan(range); rows.row(); rows.next()) {
+  for (Cursor rows = parents_.scanWhole(range, Deletions::kHide); rows.row(); rows.next()) {
     const ObjectId id = keyId(rows.row()->key);
     if (!rows.row()->value.empty()) last_directory = id;
     if (rows.row()->key.ends_with(kHasEntries)) {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/fiber.h"
+#include "base/location.h"
 #include "base/warnings.h"
 #include "cli/arguments/command_line.h"
 #include "cli/guarded.h"
@@ -101,7 +102,8 @@ Exit runInRepository(Session& session, CommandLine& command_line, const Configur
 
 // The others of an `init` that is given for one new source are not to be made anew.
 void requireNotAway(const std::string& location) {
-  if (location.empty() || !isUsedPlace(location) || readConfig(*openStore(location))) return;
+  if (location.empty() || !parseLocation(location).isPath()) return;
+  if (!isUsedPlace(location) || readConfig(*openStore(location))) return;
   fail(Fault::kFailed,
        "this machine has used a repository at {0}, which is not there now: is its disk mounted? To make a new one "
        "there, give -r {0}",
@@ -114,6 +116,7 @@ Exit runInEach(Session& whole, CommandLine& typed, const std::vector<Configurati
     std::vector<const ConfiguredSource*> sources;
     sources.reserve(whole.configuration.sources.size());
     for (const ConfiguredSource& source : whole.configuration.sources) sources.push_back(&source);
+    dropRetired(sources);
     return backUpEach(whole, typed, sources, /*share_repository=*/false);
   }
   Exit worst = Exit::kComplete;

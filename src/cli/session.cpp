@@ -99,7 +99,7 @@ const RepositoryAccess& Session::access() {
     tried_unlocking_ = true;
     if (!inventory.empty()) chooseInventory(location, inventory);
     access_ = unlock(location, [this] { return password(); });
-    if (!config_file.empty()) noteUsedPlace(location);
+    noteReached(location);
     if (!ledger.empty()) access_->ledger = ledger;
     // A ledger knows only the present.
     if (!inventory.empty()) access_->ledger.clear();
@@ -129,7 +129,12 @@ bool Session::unlocksUnasked() {
   return !givenPassword().empty() || isatty(STDIN_FILENO) == 0;
 }
 
+void Session::noteReached(const std::string& place) const {
+  if (!place.empty() && (!config_file.empty() || !parseLocation(place).isPath())) noteUsedPlace(place);
+}
+
 ShowNotice Session::watchRun(const Run& run) {
+  if (!std::exchange(has_started_jobs, true)) noteReached(ledger);
   return std::bind_front(&ProgressDisplay::show, std::make_shared<ProgressDisplay>(*this, run.kind));
 }
 
@@ -201,6 +206,7 @@ ExpectedSources Session::expectedSources() const {
   // It may be given a name on the command line.
   if (const std::string only = configuredSourceName(); !only.empty())
     sources[only] = configured_name.empty() ? resolvedLocation(configured_source) : "";
+  for (const std::string& name : retired_sources) sources.erase(name);
   return sources;
 }
 

@@ -25,14 +25,15 @@ class Session : public Caller {
   bool json = false;
   bool quiet = false;
   bool detailed_exit = false;  // of `backup`
+  bool has_started_jobs = false;
   // The values of the command's own options, from wherever they came. They hold no secret.
   std::map<std::string, std::vector<Bytes>> options;
   std::map<std::string, std::vector<Bytes>> typed_options;  // those from the command line
   // The configuration's source, whatever the command: the one that it is run for, or its only one.
   std::string configured_source;
   std::string configured_name;
-  size_t configured_sources = 0;                        // its [[source]] tables
-  std::map<std::string, std::string> configured_paths;  // of those, by their names
+  std::map<std::string, std::string> configured_paths;  // of its [[source]] tables, by their names
+  std::set<std::string> retired_sources;                // of those
   // `forget` is run for each source of the configuration, and then once more for what concerns them all.
   enum class Slot : uint8_t { kOnly, kOneOfSeveral, kAfterAll } slot = Slot::kOnly;
   // The names of all heads, once one of the slots has passed beginDeleting().
@@ -65,6 +66,8 @@ class Session : public Caller {
   void requireLedgerAnswers();
   // Whether access() and repository() are likely to succeed, and will show no prompt.
   bool unlocksUnasked();
+  // In this machine's cache (cli/used_places.h).
+  void noteReached(const std::string& place) const;
   ShowNotice watchRun(const Run& run) override;
   // The name of the source that `text` names; empty if `text` is. A name, in the repository or in the configuration,
   // comes before a location. Throws if there is no snapshot of it.
@@ -80,7 +83,7 @@ class Session : public Caller {
   std::string configurationPlace() const;
   // The name under which `backup` saves the configuration's source; empty without one.
   std::string configuredSourceName() const;
-  // All of its sources.
+  // All of its sources that are not retired.
   ExpectedSources expectedSources() const;
   // The patterns in it. It is read once for all sources, since it may be a pipe.
   const std::vector<std::string>& excludeFile(const std::string& path);

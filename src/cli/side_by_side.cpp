@@ -11,6 +11,7 @@
 #include "cli/arguments/command_line.h"
 #include "cli/guarded.h"
 #include "cli/output/output.h"
+#include "cli/outwait.h"
 #include "engine/frame.h"
 #include "runner/options.h"
 #include "runner/stopping.h"
@@ -238,7 +239,9 @@ Exit runSideBySide(Session& session, std::vector<SideSource> sources, bool needs
   nightStart();
   if (needs_repository) {
     HangGuard::stopAt(sources.front().stop_at);
-    session.access();
+    Duration patience{};
+    for (const SideSource& source : sources) patience = std::max(patience, patienceAtStart(source.stop_at));
+    outwaitServers(session, patience, [&] { session.access(); });
     order(session, sources);
   }
   return SideBySide(session).run(sources);

@@ -11,12 +11,13 @@
 namespace sheaf {
 namespace {
 
-// Empty for a bucket, or without a cache.
+// Empty without a cache.
 std::filesystem::path noteOf(const std::string& location) {
   const Location parsed = parseLocation(location);
   const std::filesystem::path cache = userCacheFolder();
-  if (!parsed.isPath() || cache.empty()) return {};
-  const std::string path = std::filesystem::absolute(location + '/').lexically_normal();
+  if (cache.empty()) return {};
+  const std::string path =
+      parsed.isPath() ? std::filesystem::absolute(location + '/').lexically_normal().string() : parsed.canonical();
   return cache / "places" / fmt::format("{:016x}", XXH3_64bits(path.data(), path.size()));
 }
 

@@ -19,10 +19,10 @@ constexpr uint64_t kLots = 1024;
 void payRound(Meter meter, uint64_t& pool, const std::vector<Account*>& accounts) {
   for (Account* account : accounts) {
     if (meter >= account->wanted.size()) continue;
-    account->owed.resize(account->wanted.size());
-    const uint64_t paid = std::min({pool, account->wanted[meter], account->owed[meter]});
+    account->outstanding.resize(account->wanted.size());
+    const uint64_t paid = std::min({pool, account->wanted[meter], account->outstanding[meter]});
     account->wanted[meter] -= paid;
-    account->owed[meter] = std::min(account->owed[meter] - paid, account->wanted[meter]);
+    account->outstanding[meter] = std::min(account->outstanding[meter] - paid, account->wanted[meter]);
     pool -= paid;
     if (paid == 0) continue;
     account->granted.resize(std::max(account->granted.size(), meter + 1));
@@ -37,7 +37,7 @@ void dealCredit(Credit& pool, const std::vector<Account*>& accounts) {
     payRound(meter, pool[meter], accounts);
     if (pool[meter] == 0) continue;
     for (Account* account : accounts) {
-      if (meter < account->wanted.size()) account->owed[meter] = account->wanted[meter];
+      if (meter < account->wanted.size()) account->outstanding[meter] = account->wanted[meter];
     }
     payRound(meter, pool[meter], accounts);
   }
@@ -126,11 +126,11 @@ void CreditRelay::forget(Walker& walker) {
 }
 
 void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accounts,
-                        const std::vector<Account*>& errands) {
+                        const std::vector<Account*>& background_tasks) {
   const Instant instant = now();
   const double seconds = toSeconds(instant - std::exchange(earned_until_, instant));
   for (const Account* account : accounts) pool_.resize(std::max(pool_.size(), account->wanted.size()));
-  for (const Account* account : errands) pool_.resize(std::max(pool_.size(), account->wanted.size()));
+  for (const Account* account : background_tasks) pool_.resize(std::max(pool_.size(), account->wanted.size()));
   fractions_.resize(pool_.size());
   for (Meter meter = 0; meter < pool_.size(); ++meter) {
     const auto rate = static_cast<double>(meter == kByteMeter ? limits.bytes_per_second : limits.operations_per_second);
@@ -140,7 +140,7 @@ void CreditIssuer::deal(const Limits& limits, const std::vector<Account*>& accou
     pool_[meter] = static_cast<uint64_t>(std::min(static_cast<double>(pool_[meter]) + whole, most));
   }
   Credit wanted(pool_.size());
-  for (const auto& [lane, shortage] : {std::pair(&accounts, &stage_), std::pair(&errands, &both_)}) {
+  for (const auto& [lane, shortage] : {std::pair(&accounts, &stage_), std::pair(&background_tasks, &both_)}) {
     dealCredit(pool_, *lane);
     for (const Account* account : *lane) addCredit(wanted, account->wanted);
     shortage->note(wanted);

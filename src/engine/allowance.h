@@ -10,14 +10,14 @@
 
 namespace sheaf {
 
-// The present stage's tasks come first, and errands (engine/program.h) get what those leave.
-enum class Lane : uint8_t { kStage, kErrands };
+// The present stage's tasks come first, and background tasks (engine/program.h) get what those leave.
+enum class Lane : uint8_t { kStage, kBackgroundTasks };
 
 // What a dealer knows of one job or walker.
 struct Account {
   Credit wanted;
-  Credit owed;     // of what it wanted when this round began
-  Credit granted;  // and not yet sent
+  Credit outstanding;  // of what it wanted when this round began
+  Credit granted;      // and not yet sent
 };
 
 // Moves credit from `pool` to those who want it. Each is paid in full before the next gets any, since
@@ -74,7 +74,8 @@ class CreditIssuer {
  public:
   void takeBack(const Credit& credit) { addCredit(pool_, credit); }
   // Adds what the time since the last call has earned, and deals.
-  void deal(const Limits& limits, const std::vector<Account*>& accounts, const std::vector<Account*>& errands = {});
+  void deal(const Limits& limits, const std::vector<Account*>& accounts,
+            const std::vector<Account*>& background_tasks = {});
   // Whether somebody in that lane, or before it, has lately had to wait for credit.
   bool scarce(Lane lane) const { return now() < (lane == Lane::kStage ? stage_ : both_).scarce_until; }
   // The same for bytes, or for every server at once.

@@ -8,10 +8,10 @@ namespace sheaf {
 namespace {
 
 // Closing begins a tenth of the window before its end, within these bounds.
-constexpr Duration kLeastClosingTime = 2500ms;
-constexpr Duration kMostClosingTime = 20min;
+constexpr Duration kLeastWindDownTime = 2500ms;
+constexpr Duration kMostWindDownTime = 20min;
 // Or sooner, if there is much to merge and audit. That takes less than half as long as the walk did.
-constexpr Duration kClosingTimeOfAFile = 2us;
+constexpr Duration kWindDownTimeOfAFile = 2us;
 
 // Nobody knows all that a night has left to do. So whatever is expected, it pushes harder once these parts of its
 // window have passed. The first two steps cost users little, and win back nearly all of the speed.
@@ -34,8 +34,8 @@ WindDown Deadline::windDown(Time time, uint64_t files) const {
   if (!window || !window->winds_down) return WindDown::kNone;
   const Duration whole = between(window->begin, window->end);
   const Duration left = between(time, window->end);
-  const Duration least = std::clamp(whole / 10, std::min(kLeastClosingTime, whole / 2), kMostClosingTime);
-  const Duration merging = kClosingTimeOfAFile * static_cast<int64_t>(files);
+  const Duration least = std::clamp(whole / 10, std::min(kLeastWindDownTime, whole / 2), kMostWindDownTime);
+  const Duration merging = kWindDownTimeOfAFile * static_cast<int64_t>(files);
   const Duration closing = std::max(least, std::min(merging, whole / 3));
   // Names get the first part of that time, and merging and sealing the rest.
   if (left <= closing - closing / 3) return WindDown::kAtOnce;

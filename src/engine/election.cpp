@@ -165,6 +165,7 @@ void Election::serve() {
       abstain();
     }
     listener_.reset();
+    reachability_.noteLostProbe();
   }
 }
 

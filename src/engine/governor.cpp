@@ -51,9 +51,9 @@ void Governor::hear(Member& member) {
   member.order.jobs = jobs_.members().size();
   member.account.wanted = member.status.credit.wanted;
   credit_.takeBack(member.status.credit.returned);
-  member.errand_account.wanted = member.status.errand_credit.wanted;
-  credit_.takeBack(member.status.errand_credit.returned);
-  for (const std::vector<Delays>* delays : {&member.status.delays, &member.status.errand_delays}) {
+  member.background_account.wanted = member.status.background_credit.wanted;
+  credit_.takeBack(member.status.background_credit.returned);
+  for (const std::vector<Delays>* delays : {&member.status.delays, &member.status.background_delays}) {
     windows_.resize(std::max(windows_.size(), delays->size()));
     for (Meter meter = 0; meter < delays->size(); ++meter) windows_[meter].hear((*delays)[meter]);
   }
@@ -64,7 +64,7 @@ void Governor::hear(Member& member) {
 }
 
 bool Governor::isCongested(Meter meter, Lane lane) const {
-  return windows_[meter].congested() && (lane == Lane::kErrands || !splits_[meter].sparesStage());
+  return windows_[meter].congested() && (lane == Lane::kBackgroundTasks || !splits_[meter].sparesStage());
 }
 
 bool Governor::holdsBack(Lane lane) const {
@@ -82,14 +82,14 @@ bool Governor::isSaturated(Lane lane) const {
 
 void Governor::dealCredit() {
   std::vector<Account*> accounts;
-  std::vector<Account*> errands;
+  std::vector<Account*> background_tasks;
   for (Member* member : jobs_.members()) {
     accounts.push_back(&member->account);
-    errands.push_back(&member->errand_account);
+    background_tasks.push_back(&member->background_account);
   }
-  credit_.deal(*limits_, accounts, errands);
+  credit_.deal(*limits_, accounts, background_tasks);
   for (Member* member : jobs_.members()) {
-    const bool is_paid = !member->account.granted.empty() || !member->errand_account.granted.empty();
+    const bool is_paid = !member->account.granted.empty() || !member->background_account.granted.empty();
     if (member->order.limits.value_or(Limits{}) != *limits_ || is_paid) member->post();
     member->order.limits = limits_;
   }
@@ -97,25 +97,28 @@ void Governor::dealCredit() {
 
 void Governor::shareWindows() {
   const std::vector<Delays> stage = usersOf(jobs_, &JobStatus::delays, windows_.size());
-  const std::vector<Delays> errands = usersOf(jobs_, &JobStatus::errand_delays, windows_.size());
+  const std::vector<Delays> background_tasks = usersOf(jobs_, &JobStatus::background_delays, windows_.size());
   size_t all = 0;
   for (const Member* member : jobs_.members()) all += member->status.walkers;
   const Limits limits = limits_.value_or(Limits{});
   const Duration time = between({}, jobs_.time());
+  const WindowControl::Bases typical = WindowControl::typicalBases(windows_);
   std::vector<WindowShare> shares;
-  std::vector<WindowShare> errand_shares;
+  std::vector<WindowShare> background_shares;
   for (Meter meter = 0; meter < windows_.size(); ++meter) {
     WindowControl& window = windows_[meter];
     if (limits.greed == Greed::kUsual && window.congested()) hastiest_ = std::max(hastiest_, haste_);
-    window.tick({.pace = paceOf(limits, haste_),
-                 .time = time,
-                 .lag = 2 * (windowTick(jobs_.members().size()) + kWindowTick),
-                 .most_rate = meter != kByteMeter && credit_.scarce(Lane::kErrands) ? limits.operations_per_second : 0,
-                 .walkers = stage[meter].walkers + errands[meter].walkers,
-                 .held_back = stage[meter].held_back + errands[meter].held_back});
-    splits_[meter].tick(window.share(1, 1), time, stage[meter].walkers, errands[meter].walkers > 0);
+    window.tick(
+        {.pace = paceOf(limits, haste_),
+         .time = time,
+         .lag = 2 * (windowTick(jobs_.members().size()) + kWindowTick),
+         .most_rate = meter != kByteMeter && credit_.scarce(Lane::kBackgroundTasks) ? limits.operations_per_second : 0,
+         .walkers = stage[meter].walkers + background_tasks[meter].walkers,
+         .held_back = stage[meter].held_back + background_tasks[meter].held_back,
+         .typical = typical});
+    splits_[meter].tick(window.share(1, 1), time, stage[meter].walkers, background_tasks[meter].walkers > 0);
     shares.push_back(splits_[meter].ofStage(window.share(stage[meter].walkers, all)));
-    errand_shares.push_back(splits_[meter].ofErrands(window.share(errands[meter].walkers, all)));
+    background_shares.push_back(splits_[meter].ofBackgroundTasks(window.share(background_tasks[meter].walkers, all)));
   }
   // One walker of each machine reads its counters.
   std::set<uint64_t> machines;
@@ -130,7 +133,8 @@ void Governor::shareWindows() {
       if (is_user) member->post();
     };
     tell(member->status.delays, shares, member->windows, member->order.windows);
-    tell(member->status.errand_delays, errand_shares, member->errand_windows, member->order.errand_windows);
+    tell(member->status.background_delays, background_shares, member->background_windows,
+         member->order.background_windows);
   }
 }
 

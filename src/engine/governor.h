@@ -20,7 +20,9 @@ class Governor {
   Pace hastiest() const { return hastiest_; }
   // After each of its messages.
   void hear(Member& member);
-  // Whether the lane's jobs have lately had to wait for a cap or a server, so that more of them would not help.
+  // Whether the lane's jobs have lately had to wait for a cap, so that more of them would not help.
+  bool lacksCredit(Lane lane) const { return credit_.scarce(lane); }
+  // The same of a cap or a server.
   bool holdsBack(Lane lane) const;
   // The same of every server, so that no work at all would go faster.
   bool isSaturated(Lane lane) const;

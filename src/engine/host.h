@@ -27,8 +27,8 @@ struct Notice {
   uint32_t jobs = 0;
   uint32_t walkers = 0;
   uint32_t busy_walkers = 0;
-  bool troubled = false;    // some job cannot reach what it needs
-  bool of_errands = false;  // its shard is, and its phase is theirs
+  bool troubled = false;             // some job cannot reach what it needs
+  bool of_background_tasks = false;  // its shard is, and its phase is theirs
 };
 
 // The machine that a job runs on: real processes and sockets, or a simulator's.

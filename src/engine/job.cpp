@@ -13,8 +13,8 @@ namespace {
 // How long a job that has stopped waits for its last words to reach the lead.
 constexpr Duration kFarewell = 300ms;
 constexpr size_t kMaxUnsentCommits = 16;
-// The walkers for errands wait this long for another shard.
-constexpr Duration kErrandLinger = 5s;
+// The walkers for background tasks wait this long for another shard.
+constexpr Duration kBackgroundLinger = 5s;
 
 }  // namespace
 
@@ -29,11 +29,11 @@ class Job::State {
         reachability_(host),
         clock_(clock),
         shared_(setUp(workspace, Lane::kStage)),
-        shared_for_errands_(setUp(workspace, Lane::kErrands)),
+        shared_for_background_tasks_(setUp(workspace, Lane::kBackgroundTasks)),
         main_(shared_, options_.walkers),
-        errands_(shared_for_errands_, options_.walkers),
+        background_tasks_(shared_for_background_tasks_, options_.walkers),
         election_(workspace, run_, options_, host, reachability_, clock_, factory) {
-    while (extras_.size() + 1 < kErrandSlot) extras_.emplace_back(shared_, 1);
+    while (extras_.size() + 1 < kBackgroundSlot) extras_.emplace_back(shared_, 1);
   }
 
   std::optional<Run> run() {
@@ -70,7 +70,7 @@ class Job::State {
              workspace.store,
              workspace.sealer,
              reachability_,
-             lane == Lane::kStage ? credit_ : errand_credit_,
+             lane == Lane::kStage ? credit_ : background_credit_,
              {run_.id, run_.kind, run_.parameters, options_.checkpoint_interval_ms}},
             {options_.name, options_.checkpoint_interval_ms * 1ms, options_.charted,
              [this, lane](const ShardState& state) { noteCommit(lane, state); }},
@@ -79,7 +79,7 @@ class Job::State {
   }
 
   Slot& slot(SlotIndex index) {
-    if (index == kErrandSlot) return errands_;
+    if (index == kBackgroundSlot) return background_tasks_;
     return index == kMainSlot ? main_ : extras_[index - 1];
   }
 
@@ -89,7 +89,7 @@ class Job::State {
       while (main_.runShard()) continue;
     });
     for (Slot& extra : extras_) slots.spawn([this, &extra] { workInExtraSlot(extra, 0s); });
-    slots.spawn([this] { workInExtraSlot(errands_, kErrandLinger); });
+    slots.spawn([this] { workInExtraSlot(background_tasks_, kBackgroundLinger); });
     slots.wait();
     sleepFor(kFarewell);
   }
@@ -117,7 +117,11 @@ class Job::State {
   }
 
   void watchOwnCalls() {
-    for (;; sleepFor(kHeartbeat)) reachability_.noteBlocked(longestBlockingCall());
+    for (;; sleepFor(kHeartbeat)) {
+      reachability_.noteBlocked(longestBlockingCall());
+      // The calls that hung have gone with their walkers. A new one is ready once it has opened what it needs.
+      if (!main_.pool().hasReadyWalker()) reachability_.prolongHang();
+    }
   }
 
   void follow() {
@@ -141,32 +145,36 @@ class Job::State {
     status_.last_outage = std::exchange(last_outage_, std::nullopt);
     if (status_.last_outage) status_.last_outage->ago_ms += (now() - outage_heard_at_) / 1ms;
     status_.ledger_ms = reachability_.ledgerTime().value() / 1ms;
+    const Instant linked_at = now();
     while (true) {
+      // While one lead after another finds a server silent, the role must go on to those that have not tried.
+      if (now() - linked_at >= kFirstPauseWithoutProbe) reachability_.tryAgainIfDue();
       for (SlotIndex i = 0; i < kSlots; ++i) status_.slots[i] = slot(i).status();
-      status_.busy_walkers = std::max(main_.pool().busyWalkers(), errands_.pool().busyWalkers());
+      status_.busy_walkers = std::max(main_.pool().busyWalkers(), background_tasks_.pool().busyWalkers());
       status_.backing_off = backingOff();
-      status_.impaired = reachability_.impaired();
+      status_.failed_ago_ms = agoMs(reachability_.failedAt());
       status_.hung = reachability_.hung();
       status_.stalled = reachability_.stalled();
       status_.credit = credit_.takeRequest();
       status_.delays = credit_.delays().take();
-      status_.errand_credit = errand_credit_.takeRequest();
-      status_.errand_delays = errand_credit_.delays().take();
+      status_.background_credit = background_credit_.takeRequest();
+      status_.background_delays = background_credit_.delays().take();
       status_.time = clock_.read();
       status_.is_true_time = clock_.isTrue();
       status_.sent_ns = now().time_since_epoch() / 1ns;
       status_.outages = reachability_.outages().takeNews();
       status_.silent_ago_ms = reachability_.outages().silentAgoMs();
+      status_.answered_ago_ms = reachability_.outages().answeredAgoMs();
       const Bytes message = encode(status_);
       status_.committed.clear();
-      status_.errands_committed.clear();
+      status_.background_tasks_committed.clear();
       status_.last_outage.reset();
       status_due_ = false;
       link.send(message);
       const Duration pause = std::min(windowTick(jobs_), kHeartbeat);
       changed_.awaitFor(pause, [this] { return status_due_; });
       changed_.awaitFor(kHeartbeat - pause,
-                        [this] { return status_due_ || credit_.hasNews() || errand_credit_.hasNews(); });
+                        [this] { return status_due_ || credit_.hasNews() || background_credit_.hasNews(); });
     }
   }
 
@@ -177,9 +185,9 @@ class Job::State {
       if (order.limits) credit_.limit(*order.limits);
       credit_.grant(order.credit);
       credit_.shareWindows(std::move(order.windows), order.time);
-      if (order.limits) errand_credit_.limit(*order.limits);
-      errand_credit_.grant(order.errand_credit);
-      errand_credit_.shareWindows(std::move(order.errand_windows), order.time);
+      if (order.limits) background_credit_.limit(*order.limits);
+      background_credit_.grant(order.background_credit);
+      background_credit_.shareWindows(std::move(order.background_windows), order.time);
       jobs_ = order.jobs;
       clock_.hear(order.time, order.is_true_time);
       reachability_.outages().obey(order.outages);
@@ -202,6 +210,8 @@ class Job::State {
   bool backingOff() const { return now() < back_off_until_; }
 
   void backOff() {
+    // It has waited for a server, and may work again as soon as that answers.
+    if (reachability_.hung() || reachability_.impaired() || reachability_.outages().isOngoing()) return;
     back_off_until_ = now() + next_back_off_;
     next_back_off_ = std::min(2 * next_back_off_, kLongestBackOff);
   }
@@ -230,11 +240,11 @@ class Job::State {
   RunClock& clock_;
   Signal changed_;
   CreditRelay credit_{changed_};
-  CreditRelay errand_credit_{changed_};
+  CreditRelay background_credit_{changed_};
   Slot::Job shared_;
-  Slot::Job shared_for_errands_;
+  Slot::Job shared_for_background_tasks_;
   Slot main_;
-  Slot errands_;
+  Slot background_tasks_;
   std::deque<Slot> extras_;
   Election election_;
 

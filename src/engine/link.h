@@ -11,10 +11,10 @@
 namespace sheaf {
 
 // A job holds one shard on its walkers. While no job is idle, it holds lost jobs' shards too, each on one extra walker.
-// One more slot, with as many walkers as the first, is for errands.
+// One more slot, with as many walkers as the first, is for background tasks.
 using SlotIndex = size_t;
 constexpr SlotIndex kMainSlot = 0;
-constexpr SlotIndex kErrandSlot = 5;
+constexpr SlotIndex kBackgroundSlot = 5;
 constexpr size_t kSlots = 6;
 
 struct SlotStatus {
@@ -24,6 +24,7 @@ struct SlotStatus {
   bool speculative = false;  // it is a copy, and has not committed yet (engine/speculation.h)
   bool met_quota = false;    // its last commit came after it had run its quota
   uint64_t spare_tasks = 0;
+  uint64_t running_tasks = 0;
   uint64_t tasks_run = 0;  // over all shards
 };
 
@@ -39,7 +40,7 @@ struct JobStatus {
   std::vector<SlotStatus> slots = std::vector<SlotStatus>(kSlots);
   uint32_t walkers = 0;
   uint32_t busy_walkers = 0;
-  bool impaired = false;  // see Reachability
+  std::optional<uint64_t> failed_ago_ms;  // see Reachability
   bool stalled = false;
   bool hung = false;
   uint64_t machine = 0;
@@ -55,16 +56,19 @@ struct JobStatus {
   bool is_true_time = false;   // see RunClock::isTrue()
   OutageNews outages;
   std::optional<uint64_t> silent_ago_ms;
+  std::optional<uint64_t> answered_ago_ms;
   std::optional<RunOutage> last_outage;  // only in its first message: as the last lead had it
   int64_t sent_ns = 0;                   // by the job's own steady clock
-  // As above, of the errand slot.
-  std::vector<ShardState> errands_committed;
-  CreditRequest errand_credit;
-  std::vector<Delays> errand_delays;
+  // As above, of the background task slot.
+  std::vector<ShardState> background_tasks_committed;
+  CreditRequest background_credit;
+  std::vector<Delays> background_delays;
 
-  std::vector<ShardState>& committedIn(Lane lane) { return lane == Lane::kStage ? committed : errands_committed; }
+  std::vector<ShardState>& committedIn(Lane lane) {
+    return lane == Lane::kStage ? committed : background_tasks_committed;
+  }
   const std::vector<ShardState>& committedIn(Lane lane) const {
-    return lane == Lane::kStage ? committed : errands_committed;
+    return lane == Lane::kStage ? committed : background_tasks_committed;
   }
 };
 
@@ -103,9 +107,9 @@ struct LeadOrder {
   std::optional<RunOutage> last_outage;
   // The `sent_ns` of a status. No resume point needs what the job had replaced by then.
   std::optional<int64_t> released_ns;
-  // As above, for the errand slot.
-  Credit errand_credit;
-  std::vector<WindowShare> errand_windows;
+  // As above, for the background task slot.
+  Credit background_credit;
+  std::vector<WindowShare> background_windows;
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kRowBytes = 64 * kMiB;
 constexpr size_t kPutsAtOnce = 16;
-constexpr uint64_t kErrandOdds = 4;
+constexpr uint64_t kBackgroundOdds = 4;
 
 void storeObjects(Output& output, Store& store) {
   const std::vector<Object> objects = output.takeObjects();
@@ -57,7 +57,7 @@ Results runStage(Program& program, Stage& stage, Services& services, Store& stor
           results = runTasks(output, std::move(tasks), store);
         },
         [&] {
-          if (stage.errands != Errands::kSent) program.accompany(stage);
+          if (stage.background_tasks != BackgroundTasks::kSent) program.accompany(stage);
           Signal().wait();
         }});
   BufferedSink lists(services.run);
@@ -66,7 +66,7 @@ Results runStage(Program& program, Stage& stage, Services& services, Store& stor
   return results;
 }
 
-struct SentErrands {
+struct SentBackgroundTasks {
   Stage stage;
   std::optional<Results> results;
 };
@@ -80,25 +80,27 @@ Stage runLocally(Program& program, Stage start, Services& services, Store& store
   };
   if (costs != nullptr) takeTraffic();
   Stage stage = std::move(start);
-  std::optional<SentErrands> errands;
+  std::optional<SentBackgroundTasks> background_tasks;
   for (advanceStage(program, stage); !stage.last; advanceStage(program, stage)) {
     charge(kPlanning);
     const std::string name = costName(program, stage);
-    if (stage.errands == Errands::kNone) errands.reset();
-    if (stage.errands == Errands::kSent) {
-      errands = {stage};
+    if (stage.background_tasks == BackgroundTasks::kNone) background_tasks.reset();
+    if (stage.background_tasks == BackgroundTasks::kSent) {
+      background_tasks = {stage};
       stage.tasks.clear();
-      stage.errands = Errands::kOut;
+      stage.background_tasks = BackgroundTasks::kOut;
     }
-    // Errands take their turn between two stages. It is drawn, since a program must be right whenever they run.
-    if (errands && !errands->results && (stage.errands == Errands::kAwaited || randomNumber() % kErrandOdds == 0)) {
-      errands->results = runStage(program, errands->stage, services, store);
-      charge(program.rowOf(errands->stage));
+    // Background tasks take their turn between two stages. It is drawn, since a program must be right whenever they
+    // run.
+    if (background_tasks && !background_tasks->results &&
+        (stage.background_tasks == BackgroundTasks::kAwaited || randomNumber() % kBackgroundOdds == 0)) {
+      background_tasks->results = runStage(program, background_tasks->stage, services, store);
+      charge(program.rowOf(background_tasks->stage));
     }
     Results results;
-    if (stage.errands == Errands::kAwaited) {
-      results = errands.value().results.value();
-      stage.errands = Errands::kNone;
+    if (stage.background_tasks == BackgroundTasks::kAwaited) {
+      results = background_tasks.value().results.value();
+      stage.background_tasks = BackgroundTasks::kNone;
     } else if (!stage.tasks.empty()) {
       results = runStage(program, stage, services, store);
     }

@@ -60,7 +60,8 @@ std::optional<std::string> findLoss(Workspace& workspace, const Run& run, bool a
   Roll roll(workspace.store);
   std::optional<std::string> loss = lossIn([&] { loadParameters(workspace, run); });
   if (!loss) loss = lossInStage(records, roll, run.stage_object, as_planned);
-  if (!loss && !run.errands_object.empty()) loss = lossInStage(records, roll, run.errands_object, as_planned);
+  if (!loss && !run.background_tasks_object.empty())
+    loss = lossInStage(records, roll, run.background_tasks_object, as_planned);
   return loss;
 }
 

@@ -9,8 +9,9 @@ namespace {
 
 constexpr size_t kMaxConnections = 8192;
 constexpr size_t kMaxUnsentNotices = 4096;
-// A server is down once every healthy machine has lately found the source silent. Until then, one that has gives its
-// work to the others. Both spans begin anew with each further witness, so that the work reaches the last machine.
+// A server is down once every healthy machine has lately found the source silent. Until then, or until it answers,
+// one that has leaves new work to the others. Both spans begin anew with each further witness, so that the work reaches
+// the last machine.
 constexpr Duration kWitnessFor = 2min;
 constexpr Duration kCutOffFor = 45s;
 // After so many, the others need not wait as long to agree.
@@ -84,7 +85,7 @@ void Membership::converse(Link& link) {
             LeadOrder& order = member.order;
             member.order_due = false;
             order.credit = std::exchange(member.account.granted, {});
-            order.errand_credit = std::exchange(member.errand_account.granted, {});
+            order.background_credit = std::exchange(member.background_account.granted, {});
             order.time = clock_.read();
             order.is_true_time = clock_.isTrue();
             if (deadline_) order.left_ms = (*deadline_ - now()) / 1ms;
@@ -105,8 +106,11 @@ bool Membership::othersMayReach(uint64_t machine) const {
 
 void Membership::hearOfOutages(Member& member) {
   const JobStatus& status = member.status;
+  answered_at_ = std::max(answered_at_, fromAgoMs(status.answered_ago_ms));
+  const Instant failed_at = fromAgoMs(status.failed_ago_ms);
+  member.impaired = now() < failed_at + kImpairedFor && !isOver(failed_at);
   if (status.silent_ago_ms) {
-    const Instant met_at = now() - static_cast<int64_t>(*status.silent_ago_ms) * 1ms;
+    const Instant met_at = fromAgoMs(status.silent_ago_ms);
     if (!silence_met_at_.contains(status.machine)) newest_witness_at_ = std::max(newest_witness_at_, met_at);
     Instant& latest = silence_met_at_.try_emplace(status.machine, met_at).first->second;
     latest = std::max(latest, met_at);
@@ -128,13 +132,14 @@ void Membership::hearOfOutages(Member& member) {
   if (const auto ago_ms = outages_.silentAgoMs())
     member.order.last_outage = {static_cast<uint64_t>(outages_.present() / 1ms), *ago_ms};
   member.order.is_cut_off = isCutOff(status.machine);
+  member.is_witness = silence_met_at_.contains(status.machine);
 }
 
 // A wait that has counted was one for a server that is down.
 bool Membership::isCutOff(uint64_t machine) const {
   const auto met = silence_met_at_.find(machine);
   return met != silence_met_at_.end() && now() - std::max(met->second, newest_witness_at_) < kCutOffFor &&
-         outages_.present() >= outages_.longest() + kRetryPause && othersMayReach(machine);
+         !isOver(met->second) && outages_.present() >= outages_.longest() + kRetryPause && othersMayReach(machine);
 }
 
 void Membership::hear(Member& member) {
@@ -142,7 +147,9 @@ void Membership::hear(Member& member) {
   clock_.hear(member.status.time, member.status.is_true_time);
   if (member.status.hung) hang_heard_at_[member.status.machine] = now();
   const auto hang = hang_heard_at_.find(member.status.machine);
-  member.on_hung_machine = hang != hang_heard_at_.end() && now() - hang->second < kLinkSilence;
+  // Where all machines have found a server silent, the calls would hang on any other too.
+  const bool is_shared = member.is_witness && !member.order.outages.others_may_reach;
+  member.on_hung_machine = hang != hang_heard_at_.end() && now() - hang->second < kHangMemory && !is_shared;
   if (!member.status.stalled) member.stalled_since.reset();
   if (member.status.stalled && !member.stalled_since) member.stalled_since = now();
   if (member.status.stop_all && !stop_all_) {
@@ -182,8 +189,8 @@ bool Membership::isSlow(const std::string& job, Duration ledger, Duration store)
 }
 
 void Membership::announce(Notice notice) {
-  // What errands count is not the run's before they are awaited.
-  if (notice.of_errands) notice.counters = announced_;
+  // What background tasks count is not the run's before they are awaited.
+  if (notice.of_background_tasks) notice.counters = announced_;
   if (!notice.counters.empty()) announced_ = notice.counters;
   notice.lead = lead_;
   notice.number = ++notices_;

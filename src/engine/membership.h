@@ -44,20 +44,22 @@ struct Member {
   std::vector<WindowShare> windows;  // as it was last told
   LeadOrder order;
   Account account;
-  std::vector<WindowShare> errand_windows;
-  Account errand_account;
+  std::vector<WindowShare> background_windows;
+  Account background_account;
   std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, 1),
                                        MemberSlot(*this, 2),         MemberSlot(*this, 3),
-                                       MemberSlot(*this, 4),         MemberSlot(*this, kErrandSlot)};
+                                       MemberSlot(*this, 4),         MemberSlot(*this, kBackgroundSlot)};
   std::optional<Instant> stalled_since;
   // Its `sent_ns` as the reading of the next resume point began, and that of the last.
   std::optional<int64_t> before_next_point;
   std::optional<int64_t> before_last_point;
+  bool impaired = false;  // see Reachability
   bool on_hung_machine = false;
+  bool is_witness = false;  // its machine has lately found the source silent
   bool order_due = false;
   Signal wake;
 
-  bool healthy() const { return !status.impaired && !status.stopping && !on_hung_machine && !order.is_cut_off; }
+  bool healthy() const { return !impaired && !status.stopping && !on_hung_machine && !order.is_cut_off; }
   // Sends `order` soon.
   void post() {
     order_due = true;
@@ -84,7 +86,7 @@ class Membership {
   // `ledger` and `store` are how long each has last taken to answer it.
   bool isSlow(const std::string& job, Duration ledger, Duration store) const;
 
-  // From a server of the source that another machine may reach.
+  // From a server of the source that another machine may reach. It keeps its shards, and gets no more.
   bool isCutOff(uint64_t machine) const;
   // To the jobs that watch.
   void announce(Notice notice);
@@ -102,6 +104,8 @@ class Membership {
   void hear(Member& member);
   void hearOfOutages(Member& member);
   bool othersMayReach(uint64_t machine) const;
+  // Once a server has answered one machine that it had failed, the trouble is over for all that do not meet it again.
+  bool isOver(Instant trouble) const { return trouble < answered_at_ + kRetryPause; }
 
   Listener& listener_;
   Sealer& link_sealer_;
@@ -113,6 +117,7 @@ class Membership {
   std::map<uint64_t, Instant> hang_heard_at_;   // by machine
   std::map<uint64_t, Instant> silence_met_at_;  // likewise
   Instant newest_witness_at_ = Instant::min();  // when the last of those was added
+  Instant answered_at_ = Instant::min();        // see OutageClock::noteAnswer()
   OutageClock outages_;
   Instant began_ = now();
   std::optional<uint64_t> patience_ms_;

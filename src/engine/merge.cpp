@@ -9,11 +9,14 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kMostFanIn = 1024;
+// Where requests are dear.
+constexpr size_t kWidestFanIn = 256;
 // Each checkpoint names all of a shard's small segments.
 constexpr size_t kMostInTier = 256;
 constexpr uint64_t kMostTieredLayer = 256 * kMiB;
 // A pass for the smallest layers takes none that is this much larger than those which it needs.
 constexpr uint64_t kLargestBystander = 16;
+constexpr uint64_t kCrumbShare = 4;
 // A table gets lists once they save so many entries, in lengths of a list.
 constexpr size_t kLeastSaving = 2;
 
@@ -42,8 +45,19 @@ uint64_t workOf(std::span<const Layer> layers) {
   return work;
 }
 
-// How many of the smallest layers this pass takes.
-size_t chooseLayers(std::span<const Layer> layers, const Depths& depths, size_t depth, size_t fan_in) {
+// A pass costs a large table more than smaller requests would, so its last takes more layers at once.
+size_t fanInOfLastPass(uint64_t work, size_t usual) {
+  const uint64_t least_slice = largestPiece() / kWidestFanIn + 1;
+  return std::max<uint64_t>(usual, std::min<uint64_t>(work / kPiecesForAllCores / least_slice, kWidestFanIn));
+}
+
+struct Pass {
+  size_t layers = 0;  // the smallest
+  size_t fan_in = 0;
+  bool is_last = true;
+};
+
+Pass choosePass(std::span<const Layer> layers, const Depths& depths, size_t depth, size_t fan_in) {
   // A layer that is no larger than all below it goes along. Sizes then grow geometrically, and a row
   // is rewritten a logarithmic number of times.
   size_t count = layersToMerge(layers, depths, depth, fan_in);
@@ -51,13 +65,20 @@ size_t chooseLayers(std::span<const Layer> layers, const Depths& depths, size_t 
   for (size_t i = 0; i < layers.size(); work += layers[i++].work) {
     if (i >= count && layers[i].workOfOne() <= work) count = i + 1;
   }
-  if (depths.of(0, count) <= fan_in) return count;
+  const size_t deep = depths.of(0, count);
+  if (deep <= fan_in) return {count, fan_in};
+  const uint64_t all = workOf(layers.first(count));
+  const size_t last_fan_in = fanInOfLastPass(all, fan_in);
+  // A layer that is far smaller than the last pass's others would cost each of its pieces a request for a few rows.
+  size_t crumbs = 0;
+  while (crumbs < count && layers[crumbs].workOfOne() * kCrumbShare * last_fan_in < all) ++crumbs;
+  if (deep <= last_fan_in && depths.of(0, crumbs) <= fan_in / 2) return {count, last_fan_in};
   // With two passes to go, the first rewrites only as much as makes the second fit. If that is most
   // of the work it takes all of their size, since each one less saves the second pass requests.
-  const size_t needed = layersToMerge(layers.first(count), depths, fan_in, fan_in);
-  if (2 * workOf(layers.first(needed)) < workOf(layers.first(count))) count = needed;
+  const size_t needed = std::max(crumbs, layersToMerge(layers.first(count), depths, last_fan_in, fan_in));
+  if (2 * workOf(layers.first(needed)) < all) count = needed;
   while (layers[count - 1].workOfOne() / kLargestBystander > layers[needed - 1].workOfOne()) --count;
-  return count;
+  return {count, fan_in, /*is_last=*/false};
 }
 
 // Makes lists of neighbours where readers would pay for overlapping ones, or the table names too many segments itself.
@@ -96,12 +117,19 @@ bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, ui
   const Depths depths(layers);
   if (depths.of() <= depth) return planLists(stage, table, layers);
 
-  const size_t count = chooseLayers(layers, depths, depth, stage.merge_fan_in);
+  const auto [count, fan_in, is_last] = choosePass(layers, depths, depth, stage.merge_fan_in);
   found->second = entriesOf(layers.subspan(count));
   const bool hides = found->second.empty() && if_whole == Deletions::kHide;
-  addMerge(stage.tasks, mergeInto(table, stage.merge_fan_in, hides ? std::optional(hidden_stamp) : std::nullopt),
-           entriesOf(layers.first(count)));
+  Merge merge = mergeInto(table, fan_in, hides ? std::optional(hidden_stamp) : std::nullopt);
+  merge.whole_work = workOf(layers.first(count));
+  addMerge(stage.tasks, merge, entriesOf(layers.first(count)));
   return true;
+}
+
+bool flattensInOnePass(const Stage& stage, TableId table) {
+  const std::vector<Layer> layers = layersOf(tableOf(stage.tables, table));
+  const Depths depths(layers);
+  return depths.of() <= 1 || choosePass(layers, depths, 1, stage.merge_fan_in).is_last;
 }
 
 std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in) {
@@ -116,7 +144,7 @@ std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in) {
     for (const auto& [tier, layers] : tiers) {
       const size_t count = layers.front().work > kMostTieredLayer ? 0 : layers.size() / fan_in * fan_in;
       append(table, entriesOf(std::span(layers).subspan(count)));
-      if (count > 0) addMerge(tasks, mergeInto(id, fan_in), entriesOf(std::span(layers).first(count)));
+      if (count > 0) addMerge(tasks, mergeBeside(id, fan_in), entriesOf(std::span(layers).first(count)));
     }
   }
   return tasks;

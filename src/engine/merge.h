@@ -8,8 +8,9 @@ namespace sheaf {
 
 constexpr uint8_t kMergeKind = kFirstEngineKind;
 
-// The most overlapping segments that one merge reads. A step asks the store for its part of each, so with more the
-// parts would be too small to be worth their requests. Where requests are cheap, one pass takes the place of two.
+// The most overlapping segments that a merge reads, but for a large table's last pass. A step asks the store for its
+// part of each, so with more the parts would be too small to be worth their requests. Where requests are cheap, one
+// pass takes the place of two.
 constexpr size_t kLeastFanIn = 64;
 size_t mergeFanIn(const Store& store);
 
@@ -21,6 +22,9 @@ size_t mergeFanIn(const Store& store);
 // A table that is shallow enough may still need a stage, which puts its segments into lists. It reads no list itself.
 bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole = Deletions::kShow,
                uint64_t hidden_stamp = UINT64_MAX);
+
+// Whether planMerge() down to one layer would be done after one stage.
+bool flattensInOnePass(const Stage& stage, TableId table);
 
 // For a table that lasts, once in a run: if its upper layers have grown to a good part of its largest, merges one key
 // range of all layers into that, and returns true. So no run rewrites the whole, and keys that never change are never

@@ -11,6 +11,14 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kFanOut = 64;
+// A task that finds the blocks of its pieces has at least so many to cut, unless the merge has fewer.
+constexpr size_t kLeastLocatedPieces = 16;
+constexpr size_t kMostLocatedPieces = 256;
+// It reads the indexes of up to a thousand segments, several times over.
+constexpr size_t kCuttingCacheBytes = 160 * kMiB;
+constexpr uint64_t kLeastPiece = 256 * kKiB;
+constexpr uint64_t kPiecesOfHugeMerge = 256;
+constexpr uint64_t kMostRowsInPiece = 1'000'000;
 // A segment is too small to stay if it is less than this part of a whole one.
 constexpr uint64_t kStayingShare = 32;
 // What one task opens: in lengths of a list, and in layers.
@@ -115,24 +123,81 @@ void passOn(const Merge& merge, Table entries, Step& step) {
   step.attach(merge.output, entries);
 }
 
-void rewrite(Merge merge, const Table& inputs, Step& step, Services& services, ObjectSink& sink) {
-  if (merge.piece == 0) merge.piece = pieceWork(services.cache, inputs);
-  TableReader reader(services.cache, inputs);
-  const auto stateOf = [&](const KeyRange& range) {
+uint64_t medianLayer(const Table& inputs) {
+  const std::vector<Layer> layers = layersOf(inputs);
+  return std::max<uint64_t>(layers[layers.size() / 2].work, 1);
+}
+
+// For a merge that the run waits for. Nothing is stored until its first pieces have arrived, so each takes only a
+// quarter of a request's worth from most layers.
+uint64_t urgentPiece(SegmentCache& cache, const Table& inputs) {
+  const uint64_t work = mergeWork(inputs);
+  const uint64_t least = std::max(work / kPiecesForAllCores, kLeastPiece);
+  const uint64_t slice = cache.state().store.requestCostBytes() / 4;
+  const uint64_t depth = overlapDepth(inputs);
+  // That which fills a segment, and leaves little room for a second.
+  const uint64_t segment = tableShape().segment_bytes * 9 / 10 * (16 * work / (storedBytes(inputs) + 1)) / 16 + 1;
+  const uint64_t by_requests = std::max({least, segment, slice * std::min(work / medianLayer(inputs), 4 * depth)});
+  // Rows that take next to no bytes still take time.
+  const uint64_t by_rows = std::max(least, work / (rowCount(inputs) / kMostRowsInPiece + 1));
+  const uint64_t most = std::max(pieceWork(cache, inputs), std::min({least, slice * depth, largestPiece()}));
+  const uint64_t piece = std::min({by_requests, by_rows, most});
+  return piece <= segment ? piece : (piece + segment / 5) / segment * segment;
+}
+
+// A huge merge is bound by the store's requests, and has pieces enough to hide their lag. So each takes up to a whole
+// request's worth from every layer.
+uint64_t pieceOfHugeMerge(SegmentCache& cache, const Table& inputs, uint64_t whole_work) {
+  const uint64_t by_requests = cache.state().store.requestCostBytes() * overlapDepth(inputs);
+  return std::min({whole_work / kPiecesOfHugeMerge, by_requests, 2 * largestPiece()});
+}
+
+// If the range is too large for one step, spawns its parts.
+bool spawnPieces(const Merge& merge, const Table& inputs, Step& step, Services& services) {
+  SegmentCache cache(services.cache.state().store, services.sealer, kCuttingCacheBytes);
+  TableReader reader(cache, inputs);
+  // Parts of this size are cut with hardly any index.
+  const uint64_t coarse = (overlapDepth(inputs) + 4) * tableShape().segment_bytes * 5 / 4;
+  const uint64_t part_work =
+      std::clamp(coarse, kLeastLocatedPieces * merge.piece, kMostLocatedPieces / 4 * merge.piece);
+  std::vector<KeyRange> ranges = reader.divideWork(merge.range, part_work, kFanOut);
+  std::vector<std::vector<BlockRun>> runs(ranges.size());
+  if (ranges.size() == 1) {
+    ranges = reader.divideWork(merge.range, merge.piece, kMostLocatedPieces);
+    if (ranges.size() == 1) return false;
+    runs = locateBlocks(cache, inputs, ranges);
+  }
+  // The lowest keys come last, and so run first.
+  for (size_t i = ranges.size(); i-- > 0;) {
     Merge part = merge;
-    part.range = range;
-    part.inputs = overlapping(inputs, range);
-    part.wanted = overlapping(merge.wanted, range);
-    return encode(part);
-  };
-  const Partitioning how{kMergeKind, merge.piece, 0, 1, kFanOut, Partitioning::kMergeWork, stateOf};
-  if (spawnPartitions(reader, merge.range, how, step)) return;
-  const Budget::Lease room = services.cache.holdPiece(inputs, merge.piece);
+    part.range = ranges[i];
+    part.inputs = overlapping(inputs, part.range);
+    part.wanted = overlapping(merge.wanted, part.range);
+    part.runs = std::move(runs[i]);
+    step.spawn(makeTask(kMergeKind, part));
+  }
+  return true;
+}
+
+void rewrite(Merge merge, const Table& inputs, Step& step, Services& services, ObjectSink& sink) {
+  SegmentCache::State& cache = services.cache.state();
+  if (merge.piece == 0) {
+    merge.piece =
+        std::max(urgentPiece(services.cache, inputs), pieceOfHugeMerge(services.cache, inputs, merge.whole_work));
+  }
+  const uint64_t located = storedBytes(merge.runs);
+  if (merge.runs.empty() && spawnPieces(merge, inputs, step, services)) return;
+  const uint64_t bytes = located > 0 ? located : std::min(storedBytes(inputs), 2 * merge.piece);
+  const Budget::Lease room = cache.pieces.take(bytes);
+  // One piece arrives while the one before is merged.
+  Budget::Lease turn = cache.arriving.take(bytes);
+  Cursor rows = scanBlocks(services.cache, inputs, merge.range, std::move(merge.runs));
+  turn.release();
   SegmentWriter writer(services.sealer, sink);
   std::optional<ExcerptWriter> excerpt;
   if (merge.hidden_stamp && !merge.wanted.empty())
     excerpt.emplace(services.cache, merge.excerpt, merge.wanted, merge.range, step);
-  for (Cursor rows = reader.scanWhole(merge.range, Deletions::kShow); rows.row() != nullptr; rows.next()) {
+  for (; rows.row() != nullptr; rows.next()) {
     const Row& row = *rows.row();
     if (excerpt) excerpt->pass(row);
     if (!row.deleted || !merge.hidden_stamp || row.stamp > *merge.hidden_stamp) writer.add(row);

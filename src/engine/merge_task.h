@@ -5,6 +5,7 @@
 #include "base/fiber.h"
 #include "engine/excerpt.h"
 #include "engine/merge.h"
+#include "table/block_runs.h"
 
 namespace sheaf {
 
@@ -24,13 +25,25 @@ struct Merge {
   uint64_t layer = 0;
   uint64_t more_layers = 0;  // if the result does not fit into one, the others count on from here
   Action action = kOpen;
-  uint64_t piece = 0;   // of kRewrite; the first step chooses it
+  uint64_t piece = 0;   // of kRewrite; if it is 0, the first step chooses it
   bool is_cut = false;  // `range` holds few enough segments to open
   KeyRange range;       // other tasks see to the rest of the inputs
   Table inputs;
   ExcerptTables excerpt;  // it is made if any key is wanted, and `hidden_stamp` shows that all inputs are there
   Table wanted;
+  std::vector<BlockRun> runs;  // of `inputs`, in a piece that is not to be cut again
+  uint64_t whole_work = 0;     // of all that the stage merges of this table
 };
+
+// A table is cut into so many pieces, if its requests allow it. None is larger than this, or twice that in a huge
+// merge.
+constexpr uint64_t kPiecesForAllCores = 96;
+inline uint64_t largestPiece() { return 6 * tableShape().segment_bytes; }
+
+// Nothing waits for a merge beside other tasks, so it takes large pieces, and few requests.
+inline Merge mergeBeside(TableId output, size_t fan_in) {
+  return {output, {}, fan_in, newLayer(), newLayer(), Merge::kOpen, tableShape().segment_bytes * 11 / 4};
+}
 
 inline size_t mergesFor(size_t depth, size_t fan_in) { return (depth + fan_in - 1) / fan_in; }
 

@@ -11,9 +11,18 @@
 
 namespace sheaf {
 
+// An instant as another process can be told it, and back. The beginning of time stands for never.
+inline std::optional<uint64_t> agoMs(Instant time) {
+  return time == Instant::min() ? std::nullopt : std::optional<uint64_t>((now() - time) / 1ms);
+}
+inline Instant fromAgoMs(std::optional<uint64_t> ago_ms) {
+  return ago_ms ? now() - static_cast<int64_t>(*ago_ms) * 1ms : Instant::min();
+}
+
 struct OutageNews {
   uint64_t longest_ms = 0;
   std::optional<uint64_t> present_ms;  // if a call has been silent since the last news
+  bool has_answer = false;             // since then too
 };
 
 // What the lead tells each job, and that its walkers.
@@ -36,18 +45,23 @@ class OutageClock {
     if (!order_.others_may_reach) longest_ = std::max(longest_, noted_at_ - since_);
     is_news_ = true;
   }
+  // What had failed or been silent in this process has now succeeded.
+  void noteAnswer() {
+    answered_at_ = now();
+    has_answer_ = true;
+  }
   bool isOngoing() const { return noted_at_ >= now() - kLongestLull; }
   Duration longest() const { return longest_; }
   // Of the last outage, up to its last silent call; and how long ago that was.
   Duration present() const { return noted_at_ == Instant::min() ? Duration() : noted_at_ - since_; }
-  std::optional<uint64_t> silentAgoMs() const {
-    return noted_at_ == Instant::min() ? std::nullopt : std::optional<uint64_t>((now() - noted_at_) / 1ms);
-  }
+  std::optional<uint64_t> silentAgoMs() const { return agoMs(noted_at_); }
+  std::optional<uint64_t> answeredAgoMs() const { return agoMs(answered_at_); }
 
   // Toward the lead.
   OutageNews takeNews() {
-    if (!std::exchange(is_news_, false)) return {summary().longest_ms};
-    return {summary().longest_ms, (noted_at_ - since_) / 1ms};
+    OutageNews news{.longest_ms = summary().longest_ms, .has_answer = std::exchange(has_answer_, false)};
+    if (std::exchange(is_news_, false)) news.present_ms = (noted_at_ - since_) / 1ms;
+    return news;
   }
   // Away from it. This prolongs no outage, or an echo would keep one going.
   OutageOrder summary() const {
@@ -61,6 +75,7 @@ class OutageClock {
   void hear(const OutageNews& news) {
     longest_ = std::max<Duration>(longest_, news.longest_ms * 1ms);
     if (news.present_ms) note(*news.present_ms * 1ms);
+    if (news.has_answer) noteAnswer();
   }
 
  private:
@@ -69,8 +84,10 @@ class OutageClock {
 
   Instant since_;
   Instant noted_at_ = Instant::min();
+  Instant answered_at_ = Instant::min();
   Duration longest_{};
   bool is_news_ = false;
+  bool has_answer_ = false;
   OutageOrder order_;
 };
 

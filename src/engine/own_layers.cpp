@@ -49,7 +49,7 @@ std::vector<Task> takeOwnMerges(Tables& tables, std::string_view writer, size_t 
     Table own(rest.begin(), rest.end());
     table.erase(rest.begin(), rest.end());
     if (own.size() >= kMergedLayers || storedBytes(own) >= kMergedBytes) {
-      addMerge(tasks, {id, {}, fan_in, newLayer(), newLayer()}, std::move(own));
+      addMerge(tasks, mergeBeside(id, fan_in), std::move(own));
     } else if (!own.empty()) {
       append(waiting[id], own);
     }

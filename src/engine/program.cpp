@@ -8,9 +8,9 @@ void advanceStage(Program& program, Stage& stage) {
   ++stage.stamp;
   do {
     program.advance(stage);
-    SHEAF_ASSERT(stage.errands != Errands::kSent || !stage.tasks.empty());
+    SHEAF_ASSERT(stage.background_tasks != BackgroundTasks::kSent || !stage.tasks.empty());
   } while (!stage.hasWork() && !stage.last);
-  if (stage.last) stage.errands = Errands::kNone;
+  if (stage.last) stage.background_tasks = BackgroundTasks::kNone;
 }
 
 }  // namespace sheaf

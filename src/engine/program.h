@@ -13,14 +13,16 @@
 
 namespace sheaf {
 
-// Errands are the tasks of a stage that the run does not wait for. They go on beside the following stages, on walkers
-// of their own, and get of each server and cap only what those stages leave. They see the tables and the state as they
-// were when they were sent. Their rows carry the stamp of that time, and no stage sees them before they are awaited.
-enum class Errands : uint8_t {
+// Background tasks are the tasks of a stage that the run does not wait for. They go on beside the following stages, on
+// walkers of their own, and get of each server and cap only what those stages leave. They see the tables and the state
+// as they were when they were sent. Their rows carry the stamp of that time, and no stage sees them before they are
+// awaited.
+enum class BackgroundTasks : uint8_t {
   kNone,     // set by the program to give up those that are out, with all that they have written
-  kSent,     // likewise: this stage's tasks are errands. They replace any that are out.
+  kSent,     // likewise: this stage's tasks are background tasks. They replace any that are out.
   kOut,      // set by the engine once they are sent
-  kAwaited,  // by the program: this stage has no tasks. It ends with the errands, and has their rows and counters.
+  kAwaited,  // by the program: this stage has no tasks. It ends with the background tasks, and has their rows and
+             // counters.
 };
 
 struct Stage {
@@ -39,9 +41,9 @@ struct Stage {
   // The snapshot that it is to become, if any. Its resume points are void once one with that number is listed.
   std::string source;
   uint64_t sequence = 0;
-  Errands errands = Errands::kNone;
+  BackgroundTasks background_tasks = BackgroundTasks::kNone;
 
-  bool hasWork() const { return !tasks.empty() || errands == Errands::kAwaited; }
+  bool hasWork() const { return !tasks.empty() || background_tasks == BackgroundTasks::kAwaited; }
 };
 
 // What a job has seen of calls that never return.
@@ -69,7 +71,7 @@ struct Services {
 // How near a run's deadline is. A program may use that to end early, with what it has.
 enum class WindDown : uint8_t { kNone, kBegun, kAtOnce };
 
-// What a run leaves to the filesystem's other users (journal/the-swinging-window.md).
+// What a run leaves to the filesystem's other users (journal/a-short-queue.md).
 enum class Greed : uint8_t {
   // --no-greedy: users of servers that answer in well under a millisecond are spared too, and no deadline makes it
   // push.
@@ -98,6 +100,9 @@ class Worker {
 
   // The total weight of the tasks that may run at once.
   virtual size_t width() const = 0;
+  // Told while a server stalls, and once after. Tasks of `extra_width` more weight then run, beside those that wait for
+  // it, so what tasks share must grow too.
+  virtual void noteStall(bool /*stalls*/, size_t /*extra_width*/) {}
   // Error(kUnavailable) puts the task back, to be tried later or elsewhere. Any other exception
   // stops this job, and leaves the run to be resumed.
   virtual void run(const Task& task, Step& step) = 0;
@@ -141,7 +146,7 @@ class Program {
   // `begun`, and keeps those if it goes on. `stage.counters` holds all that is acknowledged. It changes nothing.
   virtual Resumption mayResume(ByteView begun, const Stage& stage) = 0;
   // On the lead: turns the stage that has ended into the next, by setting `name`, `state` and
-  // `tasks` or `errands`, or `last`. Otherwise it is called again at once, so empty stages cost nothing.
+  // `tasks` or `background_tasks`, or `last`. Otherwise it is called again at once, so empty stages cost nothing.
   // A result may be lost and the call repeated, also on another job; Error(kUnavailable) repeats it.
   virtual void advance(Stage& stage) = 0;
   // For reports: the row of its stage table that has planned the stage's tasks, or else the phase.

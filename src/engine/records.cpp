@@ -36,7 +36,7 @@ std::string RunRecords::put(ByteView record) {
 bool RunRecords::isAt(const std::string& stage_object) {
   const std::optional<Run> run = findRun(workspace_, name_);
   if (!run || run->id != run_ || !run->live() || epochSuffix(*run) != epoch_) return false;
-  return run->stage_object == stage_object || (!stage_object.empty() && run->errands_object == stage_object);
+  return run->stage_object == stage_object || (!stage_object.empty() && run->background_tasks_object == stage_object);
 }
 
 std::string RunRecords::shardKey(uint64_t stamp, const std::string& id) const {
@@ -62,10 +62,11 @@ std::vector<ShardState> RunRecords::listShards(uint64_t stamp) {
   return shards;
 }
 
-void RunRecords::removeShardsBefore(uint64_t stamp, uint64_t errands_stamp) {
+void RunRecords::removeShardsBefore(uint64_t stamp, uint64_t background_tasks_stamp) {
   std::vector<std::string> keys;
   for (const auto& [key, value] : workspace_.ledger.list(shardFolder(run_))) {
-    if (key < stagePrefix(run_, stamp) && !key.starts_with(stagePrefix(run_, errands_stamp))) keys.push_back(key);
+    if (key < stagePrefix(run_, stamp) && !key.starts_with(stagePrefix(run_, background_tasks_stamp)))
+      keys.push_back(key);
   }
   removeKeys(keys);
 }

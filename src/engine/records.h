@@ -158,14 +158,14 @@ class RunRecords {
   static ShardState newShard(uint64_t stamp, const std::string& id) { return {stamp, id, {}, {.checkpoint = id}}; }
   std::string shardKey(uint64_t stamp, const std::string& id) const;
   std::string newestPointKey() const;
-  // Whether the run is live, in this epoch, and at that stage or with those errands out.
+  // Whether the run is live, in this epoch, and at that stage or with those background tasks out.
   bool isAt(const std::string& stage_object);
   ShardState readShard(uint64_t stamp, const std::string& id);
   // The shards of a stage that have a key.
   std::vector<ShardState> listShards(uint64_t stamp);
 
-  // Removes the shard keys of the stages before `stamp`, but for those of the errands.
-  void removeShardsBefore(uint64_t stamp, uint64_t errands_stamp);
+  // Removes the shard keys of the stages before `stamp`, but for those of the background tasks.
+  void removeShardsBefore(uint64_t stamp, uint64_t background_tasks_stamp);
   // Of all epochs.
   std::vector<std::string> listShardKeys();
   void removeKeys(const std::vector<std::string>& keys);

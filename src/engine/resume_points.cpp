@@ -10,6 +10,7 @@
 #include "repository/fences.h"
 #include "repository/listing.h"
 #include "store/listing_lag.h"
+#include "store/side_by_side.h"
 #include "store/write_blocked.h"
 
 namespace sheaf {
@@ -104,14 +105,20 @@ std::string keyAfter(const std::string& folder, std::string_view newest, Time ti
 
 // A snapshot with its id or its number is listed or forgotten. A manifest proves nothing, since the ledger may be lost
 // before that is listed.
+bool hasSnapshot(Workspace& workspace, const Run& run, const Stage& stage) {
+  std::vector<Listed> listing = parseListing(workspace.store, stage.source);
+  const auto is_its = [&](const Listed& listed) {
+    return listed.id == run.id || (stage.sequence > 0 && listed.sequence == stage.sequence && !listed.lost());
+  };
+  if (std::ranges::none_of(listing, is_its)) return false;
+  takeStrays(workspace.store, workspace.sealer, listing, {});
+  return std::ranges::any_of(listing, is_its);
+}
+
 bool hasSnapshot(Workspace& workspace, const Run& run) {
   Stage stage;
   tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { stage = loadStage(workspace, run); }); });
-  std::vector<Listed> listing = parseListing(workspace.store, stage.source);
-  takeStrays(workspace.store, workspace.sealer, listing, {});
-  return std::ranges::any_of(listing, [&](const Listed& listed) {
-    return listed.id == run.id || (stage.sequence > 0 && listed.sequence == stage.sequence && !listed.lost());
-  });
+  return hasSnapshot(workspace, run, stage);
 }
 
 // That, or a prune has taken it for dead.
@@ -179,35 +186,37 @@ std::optional<PointShards> tryStoringPoint(Workspace& workspace, Run run, Time t
   const std::string folder = stored::kResumePoints.folder(run.name);
   const auto [newest, version] = readRecord<std::string>(workspace, records.newestPointKey());
   LaneState stage;
-  LaneState errands;
+  LaneState background_tasks;
   std::vector<std::string> older;
   std::map<std::string, Bytes> terms;
   Group reads;
   reads.spawn([&] { stage.load(records, run.stage_object); });
-  reads.spawn([&] { errands.load(records, run.errands_object); });
+  reads.spawn([&] { background_tasks.load(records, run.background_tasks_object); });
   reads.spawn([&] { older = keysIn(workspace.store, folder); });
   reads.spawn([&] { terms = readTerms(workspace.ledger, run); });
   reads.spawn(workspace.require_ledger);
   reads.wait();
   // A lead may outlast a ledger that is put back, and must not store that in place of good points.
-  if (!stage.shards || !errands.shards || (!older.empty() && resumeFromPoint(workspace, run.name))) return std::nullopt;
+  if (!stage.shards || !background_tasks.shards || (!older.empty() && resumeFromPoint(workspace, run.name)))
+    return std::nullopt;
   // The lead of a later stage removes the keys of this one.
   if (!records.isAt(run.stage_object)) return std::nullopt;
   // It may have done so in a ledger that had just gone back, and those shards then seem to be at their beginning.
-  if (!older.empty() && (lacksACheckpoint(records, *stage.shards) || lacksACheckpoint(records, *errands.shards))) {
+  if (!older.empty() &&
+      (lacksACheckpoint(records, *stage.shards) || lacksACheckpoint(records, *background_tasks.shards))) {
     resumeFromPoint(workspace, run.name, /*is_broken=*/true);
     return std::nullopt;
   }
 
   stage.store(records, run.stage_object, time);
-  errands.store(records, run.errands_object, time);
+  background_tasks.store(records, run.background_tasks_object, time);
   const std::string key = keyAfter(folder, older.empty() ? newest : std::max(newest, older.back()), stage.plan.planned);
   // One that has been put back meanwhile refuses this, and so still shows as old.
   if (!prepareSwap(workspace, records.newestPointKey(), version, key)()) return std::nullopt;
   workspace.store.put(key, workspace.sealer.seal(key, encode(run) + encode(terms)));
   if (!older.empty()) older.pop_back();
   removeIfAllowed(workspace.store, older);
-  return PointShards{std::move(*stage.shards), std::move(*errands.shards)};
+  return PointShards{std::move(*stage.shards), std::move(*background_tasks.shards)};
 }
 
 }  // namespace
@@ -216,10 +225,14 @@ std::optional<PointShards> storeResumePoint(Workspace& workspace, const Run& run
   return underNewKeys([&] { return tryStoringPoint(workspace, run, time); });
 }
 
-bool hasResumePoint(Workspace& workspace, const Run& run) {
+bool hasCurrentResumePoint(Workspace& workspace, const Run& run) {
   // The ledger names each point before the store has it.
   const std::string key = readRecord<std::string>(workspace, RunRecords(workspace, run).newestPointKey()).record;
-  return !key.empty() && readPoint(workspace, key);
+  if (key.empty()) return false;
+  std::optional<Point> point;
+  std::map<std::string, Bytes> terms;
+  askAtOnce({[&] { point = readPoint(workspace, key); }, [&] { terms = readTerms(workspace.ledger, run); }});
+  return point && point->terms == terms;
 }
 
 bool ensureResumePoint(Workspace& workspace, const Run& run) {
@@ -286,6 +299,25 @@ std::vector<Run> runsOpenInStore(Workspace& workspace) {
 bool ledgerLags(Workspace& workspace, const std::string& name) {
   const std::optional<Point> point = newestOf(workspace, pointsOf(workspace.store, name));
   return point && !ledgerKnows(workspace, findRun(workspace, name).value_or(Run{}), *point);
+}
+
+bool standsAsItIs(Workspace& workspace, const Run& run, const std::function<const Stage&()>& load_stage) {
+  bool is_published = false;
+  bool is_at_newest = false;
+  const auto askSnapshots = [&] {
+    const Stage& stage = load_stage();
+    is_published = stage.outlives_ledger && run.state == Run::kOpen && hasSnapshot(workspace, run, stage);
+  };
+  const auto askPoints = [&] {
+    std::string named;
+    const std::string key = RunRecords(workspace, run).newestPointKey();
+    tolerate(Fault::kDamaged, [&] { named = readRecord<std::string>(workspace, key).record; });
+    if (named.empty()) return;
+    const std::vector<std::string> keys = pointsOf(workspace.store, run.name);
+    is_at_newest = !keys.empty() && keys.back() == named;
+  };
+  askAtOnce({askSnapshots, askPoints});
+  return is_at_newest && !is_published;
 }
 
 bool endIfPublished(Workspace& workspace, const Run& run) {

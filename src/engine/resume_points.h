@@ -13,14 +13,14 @@ namespace sheaf {
 
 struct PointShards {
   ShardTracker stage;
-  ShardTracker errands;
+  ShardTracker background_tasks;
 };
 
 // Of an open run, at `time` by its clock. It removes all older points but the last. Returns the shards as the point has
 // them, or nothing if the run has moved on or gone back.
 std::optional<PointShards> storeResumePoint(Workspace& workspace, const Run& run, Time time);
-// Whether the store has the one that the ledger names.
-bool hasResumePoint(Workspace& workspace, const Run& run);
+// Whether the store has the one that the ledger names, and that has the run's present caps and deadline.
+bool hasCurrentResumePoint(Workspace& workspace, const Run& run);
 // For the command that has opened the run, before it tells anybody. False if the ledger has lost the run meanwhile.
 bool ensureResumePoint(Workspace& workspace, const Run& run);
 // Puts new caps into a new point, if the run has points.
@@ -37,6 +37,9 @@ std::vector<Run> runsOpenInStore(Workspace& workspace);
 // Whether it lacks the newest point of one of those.
 bool ledgerLags(Workspace& workspace, const std::string& name);
 
+// If so, resumeFromPoint() would change nothing. It only reads, beside `load_stage`, and so takes fewer requests in a
+// row.
+bool standsAsItIs(Workspace& workspace, const Run& run, const std::function<const Stage&()>& load_stage);
 // An old ledger may show a run as open that has long been published and cleaned up. False if this is no such run.
 bool endIfPublished(Workspace& workspace, const Run& run);
 // Puts the run of that name back at its newest whole point, in a new epoch, if the ledger has forgotten it or is older

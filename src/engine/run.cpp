@@ -29,7 +29,7 @@ const std::string kRunNames = "run-names";
 // A resume point that lands late is of one of the last runs.
 constexpr size_t kEarlierRunsKept = 8;
 constexpr size_t kFieldsOfOldReleases = 13;
-constexpr size_t kFieldsWithoutErrands = 17;
+constexpr size_t kFieldsWithoutBackgroundTasks = 17;
 
 using RunNames = std::set<std::string>;
 
@@ -83,9 +83,9 @@ bool Run::legible() const { return revision == revisionOf(kind); }
 // Giving up an older release's run leaves the ledger fit for that release.
 void Run::encodeTo(Encoder& out) const {
   const bool is_old = serial == 0 && epoch == 0 && result_object.empty();
-  const bool has_errands = live() && !errands_object.empty();
-  const size_t fields =
-      has_errands ? boost::pfr::tuple_size_v<Run> : (is_old ? kFieldsOfOldReleases : kFieldsWithoutErrands);
+  const bool has_background_tasks = live() && !background_tasks_object.empty();
+  const size_t fields = has_background_tasks ? boost::pfr::tuple_size_v<Run>
+                                             : (is_old ? kFieldsOfOldReleases : kFieldsWithoutBackgroundTasks);
   out.varint(fields);
   boost::pfr::for_each_field(*this, [&](const auto& field, size_t index) {
     if (index < fields) out.put(field);

@@ -47,7 +47,7 @@ struct Run {
   uint64_t epoch = 0;                // drawn whenever it goes back to a resume point
   std::string result_object;         // the key of a long result in the store
   // Nor can 0.6.0 read one that has this.
-  std::string errands_object;  // the plan of the errands that are out (engine/errand_lane.h)
+  std::string background_tasks_object;  // the plan of the background tasks that are out (engine/background_lane.h)
 
   void encodeTo(Encoder& out) const;
   // Whether this record shows that the run with that id has ended.

@@ -79,6 +79,7 @@ class ShardRunner {
   History history_;
   Counters inherited_;
   Checkpoint committed_;
+  size_t committed_bytes_ = 0;  // once this turn has stored it
   FadingPeak commit_duration_{kCommitHalfLife};
   bool speculative_ = false;
   bool met_quota_ = false;

@@ -21,6 +21,11 @@ ShardTracker ShardTracker::load(RunRecords& records, const StagePlan& plan) {
 
 void ShardTracker::failGoneBack() { fail(Fault::kUnavailable, "the lead knows of a checkpoint that no longer counts"); }
 
+std::string ShardTracker::holderOf(const std::string& id) const {
+  const auto shard = open_.find(id);
+  return shard == open_.end() ? "" : shard->second.holder;
+}
+
 bool ShardTracker::includes(const ShardTracker& other) const {
   const auto isFinished = [this](const auto& shard) { return finished_.contains(shard.first); };
   const auto isAsFar = [&](const auto& shard) {
@@ -66,6 +71,7 @@ std::vector<std::string> ShardTracker::accept(const ShardState& state, bool fres
   }
   entry.state = state;
   entry.free = false;
+  entry.holder = state.record.fenced ? "" : state.record.writer;
   if (state.done()) {
     open_.erase(state.id);
     ShardState& kept = finished_.emplace(state.id, state).first->second;

@@ -15,6 +15,7 @@ class ShardTracker {
     // No job can commit on it, so it can be assigned.
     bool free = false;
     Instant free_since;  // if it was taken over
+    std::string holder;  // the job that was last known to work on it, if any
   };
 
   // `fresh`: nobody can have started on the shards yet.
@@ -27,6 +28,8 @@ class ShardTracker {
   // an earlier record has named: the ledger has then gone back, and this would count some tasks twice.
   std::optional<std::vector<std::string>> update(const ShardState& state, bool fresh);
 
+  // Empty if none is known, or the shard is not open.
+  std::string holderOf(const std::string& id) const;
   // Whether it has every commit that the other has.
   bool includes(const ShardTracker& other) const;
 

@@ -13,6 +13,7 @@ SlotStatus Slot::status() const {
           runner_.speculative(),
           runner_.metQuota(),
           pool_.spareTasks(),
+          pool_.runningTasks(),
           pool_.tasksRun()};
 }
 
@@ -60,6 +61,7 @@ bool Slot::runShard() {
   if (end == ShardRunner::End::kLost) {
     if (order_.quota > 0 && !runner_.speculative()) job_.outrun();
     pool_.abandon();
+    job_.pool.reachability.noteLostProbe();
   }
   assignment_.reset();
   job_.changed();

@@ -9,10 +9,13 @@ namespace {
 // counts as waiting too, at a discount, and waiting is forgiven more slowly than it adds up.
 constexpr Duration kSmallSteal = 2s;
 constexpr int kForgiveness = 16;
+constexpr uint64_t kFewTasks = 4;
+
+uint64_t tasksOf(const SlotStatus& slot) { return slot.spare_tasks + slot.running_tasks; }
 
 }  // namespace
 
-void Speculation::update(const Holders& holders, size_t jobs, bool may_begin) {
+void Speculation::update(const Holders& holders, size_t jobs, const std::vector<MemberSlot*>& idle) {
   const Duration elapsed = now() - updated_at_;
   updated_at_ = now();
   std::erase_if(watches_, [&](const auto& pair) {
@@ -35,9 +38,12 @@ void Speculation::update(const Holders& holders, size_t jobs, bool may_begin) {
   const bool shared_cause = 2 * late > jobs;
   for (auto& [shard, watch] : watches_) {
     const MemberSlot& holder = *holders.at(shard);
+    const auto may_copy = [&](const MemberSlot* slot) {
+      return slot->job().status.machine != holder.job().status.machine || watch.waited > kSpeculationPatienceAtHome;
+    };
     if (watch.trial) {
       endIfDecided(watch, holder.status());
-    } else if (may_begin && !shared_cause && watch.waited > watch.patience) {
+    } else if (!shared_cause && watch.waited > watch.patience && std::ranges::any_of(idle, may_copy)) {
       begin(watch, holder.status());
     }
   }
@@ -48,9 +54,11 @@ void Speculation::update(const Holders& holders, size_t jobs, bool may_begin) {
 }
 
 void Speculation::begin(Watch& watch, const SlotStatus& holder) {
-  const double pace = static_cast<double>(holder.tasks_run - watch.holder_tasks) / toSeconds(now() - watch.since);
-  const auto quota = static_cast<uint64_t>(pace * toSeconds(kUsualTrial)) + 1;
-  watch.trial = {quota, holder.generation, now() + kLongestTrial};
+  const Duration watched = std::max<Duration>(now() - watch.since, 1ms);
+  const double pace = static_cast<double>(holder.tasks_run - watch.holder_tasks) / toSeconds(watched);
+  // Those that it has begun may be nearly done however slow it is, so it must run one from the start.
+  const auto quota = std::max(static_cast<uint64_t>(pace * toSeconds(kUsualTrial)), holder.running_tasks) + 1;
+  watch.trial = {quota, holder.generation, now() + kLongestTrial, tasksOf(holder)};
 }
 
 void Speculation::endIfDecided(Watch& watch, const SlotStatus& holder) {
@@ -58,7 +66,9 @@ void Speculation::endIfDecided(Watch& watch, const SlotStatus& holder) {
   // A commit that was on its way already proves nothing, and the next copy starts from it.
   const bool holder_won = holder.generation > trial.generation && holder.met_quota;
   trial.generation = holder.generation;
-  if (!holder_won && now() < trial.deadline) return;
+  // It gives no tasks away during a trial.
+  const bool has_new_work = tasksOf(holder) > 2 * trial.tasks + kFewTasks;
+  if (!holder_won && !has_new_work && now() < trial.deadline) return;
   watch = {watch.holder, now(), holder.tasks_run, std::min(2 * watch.patience, kLongestSpeculationPatience)};
 }
 

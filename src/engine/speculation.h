@@ -8,12 +8,12 @@ namespace sheaf {
 // started on one of them, from its last checkpoint. Nobody is fenced: the first to commit has the shard.
 //
 // A slow holder would win by committing next to nothing, so both get a quota of tasks to run first. The copy then waits
-// as long again, and so wins only if it is twice as fast (ShardRunner::commitTime). A holder that loses backs off.
+// a little longer, and so wins only if it is clearly faster (ShardRunner::commitTime). A holder that loses backs off.
 class Speculation {
  public:
   // Notes how long each holder keeps idle jobs waiting, ends trials, and sets the holders' quotas. New trials begin
-  // only if `may_begin`.
-  void update(const Holders& holders, size_t jobs, bool may_begin);
+  // only for the `idle` slots.
+  void update(const Holders& holders, size_t jobs, const std::vector<MemberSlot*>& idle);
   // The shards that should have a copy now, with their quotas.
   std::map<std::string, uint64_t> trials() const;
 
@@ -22,6 +22,7 @@ class Speculation {
     uint64_t quota = 0;
     uint64_t generation = 0;
     Instant deadline;
+    uint64_t tasks = 0;  // that the holder had then
   };
   struct Watch {
     std::string holder;

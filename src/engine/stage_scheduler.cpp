@@ -1,6 +1,7 @@
 #include "engine/stage_scheduler.h"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 
 namespace sheaf {
@@ -20,20 +21,29 @@ Bytes planToSend(const Stage& stage, size_t jobs) {
   return plan.size() * std::max<size_t>(jobs, 16) <= kMostSentBytes ? plan : Bytes();
 }
 
-// The quickest last.
+// Jobs that are about equally quick keep their order, so that small stages find what the last has read in the caches.
+int paceOf(const Member& job) { return static_cast<int>(std::bit_width(job.status.commit_ms / 256)); }
+
+// The quickest last, after those that have found the source silent.
 std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotIndex index) {
   std::vector<MemberSlot*> idle;
   for (Member* member : members) {
     if (member->slots[index].idle()) idle.push_back(&member->slots[index]);
   }
-  std::ranges::sort(idle, std::greater(), [](const MemberSlot* slot) { return slot->job().status.commit_ms; });
+  std::ranges::sort(idle, std::greater(),
+                    [](const MemberSlot* slot) { return std::pair(slot->job().is_witness, paceOf(slot->job())); });
   return idle;
+}
+
+bool areOnOneMachine(const Holders& holders) {
+  const auto machine = [](const auto& holder) { return holder.second->job().status.machine; };
+  return std::ranges::adjacent_find(holders, std::not_equal_to(), machine) == holders.end();
 }
 
 // Likewise, and every job's first before any job's second.
 std::vector<MemberSlot*> idleExtraSlots(const std::vector<Member*>& members) {
   std::vector<MemberSlot*> idle;
-  for (SlotIndex index = kErrandSlot - 1; index != kMainSlot; --index) {
+  for (SlotIndex index = kBackgroundSlot - 1; index != kMainSlot; --index) {
     std::ranges::copy(idleSlots(members, index), std::back_inserter(idle));
   }
   return idle;
@@ -74,14 +84,20 @@ void StageScheduler::run() {
 
 void StageScheduler::schedule() {
   Holders holders = findHolders();
-  for (const auto& [id, shard] : shards_.open()) {
-    if (now() >= fence_after_ && !shard.free && !holders.contains(id)) fencer_.start(stage_.stamp, id);
+  for (auto& [id, shard] : shards_.open()) {
+    if (const auto held = holders.find(id); held != holders.end()) {
+      shard.holder = held->second->job().status.job;
+    } else if (now() >= fence_after_ && !shard.free) {
+      fencer_.start(stage_.stamp, id);
+    }
   }
   std::vector<MemberSlot*> idle = idleSlots(jobs_.available(), slot_);
   assignFreeShards(idle, holders);
-  // A cap that is used up, or a busy server, makes every job slow, and a copy would spend the holder's share.
+  // A cap that is used up, or a busy server, makes every job slow, and a copy would spend the holder's share. But to
+  // one machine alone, its own slow link looks like a busy server.
+  const bool is_held_back = areOnOneMachine(holders) ? governor_.lacksCredit(lane_) : governor_.holdsBack(lane_);
   if (allows_copies_)
-    speculation_.update(holders, jobs_.members().size(), !idle.empty() && !governor_.holdsBack(lane_));
+    speculation_.update(holders, jobs_.members().size(), is_held_back ? std::vector<MemberSlot*>() : idle);
   startCopies(idle, holders);
   arrangeSteals(std::min(idle.size(), allowedThieves(holders)), holders);
 }
@@ -107,8 +123,12 @@ void StageScheduler::hear(const Member* member) {
 }
 
 void StageScheduler::learn(const ShardState& state, bool fresh) {
+  const std::string holder = shards_.holderOf(state.id);
   const auto spawned = shards_.update(state, fresh);
   if (!spawned || state.record.fenced) return;
+  // A speculative copy has won.
+  if (!holder.empty() && holder != state.record.writer)
+    announce({.kind = Notice::kTakeover, .shard = state.id, .job = holder});
   announce({.kind = Notice::kCheckpoint, .shard = state.id, .job = state.record.writer});
   for (const std::string& id : *spawned) announce({.kind = Notice::kSteal, .shard = id, .job = state.record.writer});
 }
@@ -121,6 +141,7 @@ void StageScheduler::noteFence(const Fencer::Outcome& outcome) {
   }
   learn(outcome.before, /*fresh=*/false);
   if (!outcome.fenced) return;
+  const std::string holder = shards_.holderOf(outcome.before.id);
   learn(*outcome.fenced, /*fresh=*/false);
   if (const auto shard = shards_.open().find(outcome.before.id); shard != shards_.open().end()) {
     shard->second.free = true;
@@ -128,7 +149,7 @@ void StageScheduler::noteFence(const Fencer::Outcome& outcome) {
     // One that the roll call has left over has waited for a lead already.
     shard->second.free_since = now() < fence_after_ + kOrphanPatience ? jobs_.began() : now();
   }
-  announce({.kind = Notice::kTakeover, .shard = outcome.before.id, .job = outcome.before.record.writer});
+  announce({.kind = Notice::kTakeover, .shard = outcome.before.id, .job = holder});
 }
 
 bool StageScheduler::canCommit(const MemberSlot& slot) const {
@@ -145,8 +166,8 @@ Holders StageScheduler::findHolders() {
   Holders holders;
   for (Member* member : jobs_.members()) {
     const bool stalled = member->stalled_since && now() - *member->stalled_since > kRetryPause;
-    const bool cut_off = any_healthy && (stalled || member->on_hung_machine || member->order.is_cut_off);
-    for (MemberSlot& slot : std::span(member->slots).subspan(slot_, lane_ == Lane::kStage ? kErrandSlot : 1)) {
+    const bool cut_off = any_healthy && (stalled || member->on_hung_machine);
+    for (MemberSlot& slot : std::span(member->slots).subspan(slot_, lane_ == Lane::kStage ? kBackgroundSlot : 1)) {
       const std::string& id = slot.status().shard;
       if (id.empty() || slot.status().speculative) continue;
       if (!cut_off && canCommit(slot) && holders.emplace(id, &slot).second) continue;
@@ -169,11 +190,12 @@ void StageScheduler::assignFreeShards(std::vector<MemberSlot*>& idle, Holders& h
     if (!shard.free) continue;
     // With every job busy, a lost job's shard could wait for hours, and it may hold the run's longest chain of tasks.
     const bool overdue = shard.origin == WorkPeriod::kTakenOver && now() - shard.free_since > kOrphanPatience;
-    if (idle.empty() && (!overdue || lane_ == Lane::kErrands)) continue;
+    if (idle.empty() && (!overdue || lane_ == Lane::kBackgroundTasks)) continue;
     if (idle.empty() && !extra) extra = idleExtraSlots(jobs_.available());
     std::vector<MemberSlot*>& slots = idle.empty() ? *extra : idle;
     if (slots.empty()) return;
     shard.free = false;
+    shard.holder = slots.back()->job().status.job;
     slots.back()->assign(assignmentOf(shard));
     holders.emplace(id, slots.back());
     slots.pop_back();
@@ -191,9 +213,14 @@ std::map<std::string, uint64_t> StageScheduler::dropCopiesBut(std::map<std::stri
 void StageScheduler::startCopies(std::vector<MemberSlot*>& idle, const Holders& holders) {
   for (const auto& [id, quota] : dropCopiesBut(speculation_.trials())) {
     if (idle.empty()) return;
-    if (&idle.back()->job() == &holders.at(id)->job()) continue;
+    const Member& holder = holders.at(id)->job();
+    const auto elsewhere = std::find_if(idle.rbegin(), idle.rend(), [&](const MemberSlot* slot) {
+      return slot->job().status.machine != holder.status.machine;
+    });
+    if (elsewhere != idle.rend()) std::swap(*elsewhere, idle.back());
+    if (&idle.back()->job() == &holder) continue;
     Assignment copy = assignmentOf(shards_.open().at(id));
-    copy.origin = WorkPeriod::kStolen;
+    copy.origin = WorkPeriod::kTakenOver;
     copy.speculative = true;
     idle.back()->assign(std::move(copy), quota);
     idle.pop_back();
@@ -229,7 +256,7 @@ Counters StageScheduler::counters() const {
 void StageScheduler::announce(Notice notice) {
   notice.phase = stage_.name;
   notice.counters = counters();
-  notice.of_errands = lane_ == Lane::kErrands;
+  notice.of_background_tasks = lane_ == Lane::kBackgroundTasks;
   jobs_.announce(std::move(notice));
 }
 

@@ -20,7 +20,7 @@ class StageScheduler {
   // After a member's message, or with null after one has left.
   void hear(const Member* member);
   void learn(const ShardState& state, bool fresh);
-  // For errands, once they are awaited. Until then they are slow by design.
+  // For background tasks, once they are awaited. Until then they are slow by design.
   void allowCopies() { allows_copies_ = true; }
   const ShardTracker& shards() const { return shards_; }
   // Adds the stage's name and counters.
@@ -47,8 +47,8 @@ class StageScheduler {
   Membership& jobs_;
   const Governor& governor_;
   const Stage& stage_;
-  const Lane lane_ = stage_.errands == Errands::kSent ? Lane::kErrands : Lane::kStage;
-  const SlotIndex slot_ = lane_ == Lane::kStage ? kMainSlot : kErrandSlot;
+  const Lane lane_ = stage_.background_tasks == BackgroundTasks::kSent ? Lane::kBackgroundTasks : Lane::kStage;
+  const SlotIndex slot_ = lane_ == Lane::kStage ? kMainSlot : kBackgroundSlot;
   bool allows_copies_ = lane_ == Lane::kStage;
   std::string stage_object_;
   Bytes plan_;  // see Assignment

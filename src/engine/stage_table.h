@@ -21,11 +21,11 @@ constexpr TableId inputOf(TableId table) { return kFirstInputTable + table; }
 
 // Where a run is in its table.
 struct StageCursor {
-  std::string row;       // an id; empty before the first row
-  bool planned = false;  // the row's own tasks have run
-  Counters counted;      // the run's counters when the row began
-  uint32_t flags = 0;    // the row's
-  std::string chore;     // the id of the one whose tasks run, if they are not the row's own
+  std::string row;        // an id; empty before the first row
+  bool planned = false;   // the row's own tasks have run
+  Counters counted;       // the run's counters when the row began
+  uint32_t flags = 0;     // the row's
+  std::string follow_up;  // the id of the one whose tasks run, if they are not the row's own
 };
 
 // The members are in the order in which the driver uses them. Any but the id may be left out.
@@ -37,20 +37,21 @@ struct StageRow {
   };
 
   std::string_view id;            // stored with the run, so rows may be added and moved
-  std::string_view shown;         // the phase that users see; a chore keeps that of its row
-  uint32_t flags = 0;             // the program's own: all that its tasks know of the row; a chore likewise
+  std::string_view shown;         // the phase that users see; a follow-up keeps that of its row
+  uint32_t flags = 0;             // the program's own: all that its tasks know of the row; a follow-up likewise
   bool (*due)(Run&) = nullptr;    // if false, nothing is merged, drained or planned
   std::vector<TableId> reads;     // merged first
   std::vector<TableId> consults;  // its tasks read these too, as they are
   std::vector<TableId> drains;    // merged too, then moved to inputOf(), and dropped after the stage
   std::vector<TableId> writes;    // by its tasks
   void (*plan)(Run&) = nullptr;   // adds the stage's tasks, if there are any
-  // kSent: those are errands, and the row goes on at once. kAwaited: the errands that are out count as its tasks.
-  Errands errands = Errands::kNone;
-  std::span<const StageRow> chores;  // work that those tasks leave: the first with anything to do, again and again
-  bool repeats = false;              // the row is planned again until it has no tasks
-  void (*finish)(Run&) = nullptr;    // draws its conclusions
-  std::vector<Jump> jumps;           // the first that applies names the next row; otherwise it is the one below
+  // kSent: those are background tasks, and the row goes on at once. kAwaited: the background tasks that are out count
+  // as its tasks.
+  BackgroundTasks background_tasks = BackgroundTasks::kNone;
+  std::span<const StageRow> follow_ups;  // work that those tasks leave: the first with anything to do, again and again
+  bool repeats = false;                  // the row is planned again until it has no tasks
+  void (*finish)(Run&) = nullptr;        // draws its conclusions
+  std::vector<Jump> jumps;               // the first that applies names the next row; otherwise it is the one below
 };
 
 // The lists one after another. They are of tables or of rows.
@@ -80,15 +81,15 @@ class StageDriver {
     if (cursor_.row.empty()) enter(rows_.front());
     const auto row = find(cursor_.row);
     stage_.name = row->shown;
-    cursor_.chore.clear();
+    cursor_.follow_up.clear();
     if (!cursor_.planned) {
       cursor_.counted = stage_.counters;
       cursor_.planned = plan(*row) != Planned::kMerges;
       return;
     }
-    for (const Row& chore : row->chores) {
-      if (plan(chore) == Planned::kNothing) continue;
-      cursor_.chore = chore.id;
+    for (const Row& follow_up : row->follow_ups) {
+      if (plan(follow_up) == Planned::kNothing) continue;
+      cursor_.follow_up = follow_up.id;
       return;
     }
     if (row->repeats && plan(*row) != Planned::kNothing) return;
@@ -116,8 +117,10 @@ class StageDriver {
     if (run_.merge(inputs)) return Planned::kMerges;
     for (const TableId table : row.drains) moveTable(stage_.tables, table, inputOf(table));
     if (row.plan) row.plan(run_);
-    if (row.errands == Errands::kSent && !stage_.tasks.empty()) stage_.errands = Errands::kSent;
-    if (row.errands == Errands::kAwaited && stage_.errands == Errands::kOut) stage_.errands = Errands::kAwaited;
+    if (row.background_tasks == BackgroundTasks::kSent && !stage_.tasks.empty())
+      stage_.background_tasks = BackgroundTasks::kSent;
+    if (row.background_tasks == BackgroundTasks::kAwaited && stage_.background_tasks == BackgroundTasks::kOut)
+      stage_.background_tasks = BackgroundTasks::kAwaited;
     return stage_.hasWork() ? Planned::kTasks : Planned::kNothing;
   }
 

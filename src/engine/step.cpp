@@ -1,5 +1,9 @@
 #include "engine/step.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+
 namespace sheaf {
 
 std::vector<TableId> Step::writtenTables() const {
@@ -8,6 +12,22 @@ std::vector<TableId> Step::writtenTables() const {
   for (const auto& [id, rows] : rows_) ids.push_back(id);
   for (const auto& [id, segments] : segments_) ids.push_back(id);
   return ids;
+}
+
+void Step::runPart(absl::FunctionRef<void(Step&)> work) {
+  Step part(stamp_, progress_);
+  absl::Cleanup add = [&] {
+    for (const auto& [table, rows] : part.rows_) rows_[table].append(rows);
+    addTables(segments_, part.segments_);
+    std::ranges::move(part.spawned_, std::back_inserter(spawned_));
+    for (const auto& [name, amount] : part.counts_) count(name, amount);
+  };
+  try {
+    work(part);
+  } catch (const Error& error) {
+    if (error.fault() == Fault::kUnavailable) std::move(add).Cancel();
+    throw;
+  }
 }
 
 void Step::count(std::string_view name, uint64_t amount) {

@@ -10,15 +10,15 @@ RunSurvey surveyStage(Workspace& workspace, const Run& run) {
   RunRecords records(workspace, run);
   const auto plan = loadPlan(workspace, run);
   ShardTracker shards = ShardTracker::load(records, plan);
-  const bool has_begun = !plan.shards.empty() || plan.stage.errands != Errands::kNone;
+  const bool has_begun = !plan.shards.empty() || plan.stage.background_tasks != BackgroundTasks::kNone;
   RunSurvey survey{.phase = run.state == Run::kOpen && !has_begun ? "open" : plan.stage.name,
                    .lead = readRecord<LeadRecord>(workspace, leadKey(run.id)).record.job,
                    .counters = run.counters,
                    .shards_done = shards.finished().size(),
                    .decided = run.state == Run::kDecided};
   addCounters(survey.counters, shards.counters());
-  if (plan.stage.errands == Errands::kAwaited) {
-    shards = ShardTracker::load(records, records.getPlan(run.errands_object));
+  if (plan.stage.background_tasks == BackgroundTasks::kAwaited) {
+    shards = ShardTracker::load(records, records.getPlan(run.background_tasks_object));
     survey.shards_done = shards.finished().size();
   }
   for (const auto& [id, entry] : shards.open()) survey.open.push_back(entry.state);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/trace.h"
 #include "engine/costs.h"
 #include "engine/timing.h"
 
@@ -15,12 +16,17 @@ constexpr size_t kMaxRowBytes = 24 * kMiB;
 constexpr size_t kMaxUnsentBytes = 40 * kMiB;
 // Tasks that hold a very long path pass it on to all that they spawn, so only a few of those run at once.
 constexpr size_t kMaxRunningBytes = 8 * kMiB;
+// A walker whose waiting tasks hold more is *full*. Its job holds them too, and stores them with each checkpoint.
+constexpr size_t kMostWaitingBytes = 8 * kMiB;
 constexpr size_t kLeastSharedBytes = 512 * kKiB;
 constexpr uint64_t kIsolatedTasks = 1000;
 // Tasks that wait for a slow server are passed over, so many at a time, until the queue is this long.
 constexpr size_t kMostPassed = 64;
 constexpr size_t kLongestPassedQueue = 8192;
 constexpr size_t kLaggardsShare = 16;
+// While a server stalls, tasks that have run so long make way for others, up to so many times the width.
+constexpr Duration kLateTask = 500ms;
+constexpr size_t kMostLateWidths = 8;
 constexpr ptrdiff_t kLeastKnownTasks = 4;
 // The shortest closing has 2.5 s, and may need two new walkers.
 constexpr Duration kLongestHoldUp = 500ms;
@@ -30,6 +36,7 @@ constexpr int kLooksAtAHoldUp = 10;
 
 void DaemonConnection::send(WalkerMessage message, ByteView payload) {
   message.queued = queued;
+  message.running = running;
   message.tasks_run = tasks_run;
   message.ready = ready;
   message.outages = outages->takeNews();
@@ -75,7 +82,7 @@ void TaskRunner::obey(WalkerOrder order) {
     keep_until_ = now() + kWalkerKeepsWork;
     report_at_ = now() + daemon_.setup.report_interval_ms * 1ms;
   }
-  for (HeldTask& held : order.tasks) queue_.push_back({std::move(held), true});
+  for (HeldTask& held : order.tasks) enqueue({std::move(held), true});
   share_ = order.share;
   output_.worker().windDown(order.limits.wind_down);
   winding_down_ = order.limits.wind_down != WindDown::kNone;
@@ -91,8 +98,9 @@ void TaskRunner::obey(WalkerOrder order) {
 }
 
 void TaskRunner::run() {
+  traceEvent("works", stage_.stamp, stage_.name);
   race({[this] { dispatch(); }, [this] { deliver(); }, [this] { handBack(); }, [this] { askForCredit(); },
-        [this] { reportDelays(); }, [this] { leaveIfHeldUp(); }});
+        [this] { reportDelays(); }, [this] { leaveIfHeldUp(); }, [this] { passStalledServers(); }});
 }
 
 // It counts looks and not time, so that a process which got no CPU has a chance to take its answers.
@@ -124,6 +132,7 @@ void TaskRunner::reportDelays() {
 
 void TaskRunner::dispatch() {
   Group steps;
+  std::optional<Traced> backlog;
   while (true) {
     if (failure_) std::rethrow_exception(failure_);
     shareIfAsked();
@@ -131,9 +140,13 @@ void TaskRunner::dispatch() {
       queue_.insert(queue_.begin(), deferred_.begin(), deferred_.end());
       deferred_.clear();
     }
-    while (canStart() && passLaggards() && canStart()) startNewest(steps);
+    while (canStart() && chooseNext() && canStart()) startNewest(steps);
+    backlog.reset();
+    if (!queue_.empty() && hasBacklog()) backlog.emplace(Activity::kBacklog);
     daemon_.queued = queue_.size() + deferred_.size();
-    if (queue_.empty() && !running_.empty() && 4 * busy_weight_ < 3 * output_.width() && fed_) {
+    daemon_.running = running_.size();
+    const bool has_room = 4 * (busy_weight_ - extraWidth()) < 3 * output_.width() && !isFull();
+    if (queue_.empty() && !running_.empty() && has_room && fed_) {
       fed_ = false;
       running_dry_ = true;
       returning_.notifyAll();
@@ -161,6 +174,7 @@ void TaskRunner::shareIfAsked() {
   }
   share_ = false;
   keep_until_ = now() + kWalkerKeepsWork;
+  for (const Entry& entry : std::span(leaving_).subspan(before)) waiting_bytes_ -= entry.bytes();
 }
 
 // The tasks that the daemon knows are the oldest, and so hold most of the work.
@@ -173,6 +187,7 @@ bool TaskRunner::shareKnown() {
   std::erase_if(queue_, [&](const Entry& entry) {
     if (!known(entry) || index++ % 2 != 0) return false;
     returned_.push_back(entry.held.number);
+    waiting_bytes_ -= entry.bytes();
     return true;
   });
   returning_.notifyAll();
@@ -187,12 +202,42 @@ void TaskRunner::handBack() {
   }
 }
 
-bool TaskRunner::canStart() const {
-  if (queue_.empty()) return false;
+bool TaskRunner::hasBacklog() const {
   const size_t unstored = output_.objectBytes() + sending_bytes_ + daemon_.lentBytes();
-  if (unstored > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes) return false;
+  return unstored > kMaxUnsentBytes || output_.rowBytes() > kMaxRowBytes;
+}
+
+bool TaskRunner::canStart() const {
+  if (queue_.empty() || hasBacklog()) return false;
   if (daemon_.setup.isolating || running_bytes_ > kMaxRunningBytes) return running_.empty();
-  return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width();
+  return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width() + extraWidth();
+}
+
+void TaskRunner::enqueue(Entry entry) {
+  waiting_bytes_ += entry.bytes();
+  queue_.push_back(std::move(entry));
+}
+
+void TaskRunner::defer(Entry entry) {
+  waiting_bytes_ += entry.bytes();
+  deferred_.push_back(std::move(entry));
+}
+
+bool TaskRunner::isFull() const { return waiting_bytes_ > kMostWaitingBytes; }
+
+// Makes the next task the newest. False if none may start.
+//
+// Small tasks spawn large ones, which heap up if they fail or are passed over. So a full walker starts no task of less
+// than half the mean size. Sizes go wherever tasks go, unlike a memory of what has failed. Some task is always large
+// enough, unless most of the bytes wait for a server that is down.
+bool TaskRunner::chooseNext() {
+  if (!isFull()) return passLaggards();
+  const size_t least = waiting_bytes_ / (queue_.size() + deferred_.size()) / 2;
+  const auto is_large = [least](const Entry& entry) { return entry.bytes() >= least; };
+  const auto found = std::find_if(queue_.rbegin(), queue_.rend(), is_large);
+  if (found == queue_.rend()) return false;
+  std::rotate(queue_.rbegin(), found, found + 1);
+  return true;
 }
 
 // All waiting calls would gather at the slowest server, and leave no room for the others' work. So it gets a new task
@@ -200,16 +245,15 @@ bool TaskRunner::canStart() const {
 bool TaskRunner::passLaggards() {
   const Throttle* throttle = output_.worker().throttle();
   std::vector<Meter> laggards = throttle != nullptr ? throttle->laggards() : std::vector<Meter>();
+  laggards.insert(laggards.end(), stalled_.begin(), stalled_.end());
   if (laggards.empty() || queue_.size() > kLongestPassedQueue) return true;
   const auto server_of = [this](Entry& entry) {
     if (!entry.server) entry.server = output_.worker().serverOf(entry.held.task);
     return *entry.server;
   };
-  std::erase_if(laggards, [&](Meter server) {
-    size_t weight = 0;
-    for (Entry& entry : running_) weight += server_of(entry) == server ? output_.weight(entry.held.task) : 0;
-    return weight <= output_.width() / kLaggardsShare;
-  });
+  for (auto entry = running_.rbegin(); entry != running_.rend() && !std::exchange(entry->is_weighed, true); ++entry)
+    weight_at_[server_of(*entry)] += output_.weight(entry->held.task);
+  std::erase_if(laggards, [&](Meter server) { return weight_at_[server] <= output_.width() / kLaggardsShare; });
   for (size_t left = std::min(queue_.size(), kMostPassed); left > 0; --left) {
     if (std::ranges::count(laggards, server_of(queue_.back())) == 0) return true;
     queue_.push_front(std::move(queue_.back()));
@@ -218,37 +262,73 @@ bool TaskRunner::passLaggards() {
   return false;
 }
 
+// A task may meet a stalled server at any of its calls, and sooner or later all running tasks would have. Their calls
+// wait in that server's window, so more tasks send it no more requests.
+void TaskRunner::passStalledServers() {
+  Throttle* throttle = output_.worker().throttle();
+  if (throttle == nullptr) return Signal().wait();
+  while (true) {
+    changed_.await([this] { return !running_.empty(); });
+    sleepFor(kLateTask / 4);
+    if (std::exchange(stalled_, throttle->stalled()).empty() && stalled_.empty()) continue;
+    late_weight_ = stalled_calls_ = 0;
+    for (const Meter server : stalled_) stalled_calls_ += throttle->window(server).inFlight();
+    for (Entry& entry : running_) {
+      entry.is_late = !stalled_.empty() && now() - entry.started > kLateTask;
+      late_weight_ += entry.is_late ? output_.weight(entry.held.task) : 0;
+    }
+    output_.worker().noteStall(!stalled_.empty(), extraWidth());
+    changed_.notifyAll();
+  }
+}
+
+// The calls that are out still count, since each may hold a thread.
+size_t TaskRunner::extraWidth() const {
+  return std::min(late_weight_ - std::min(late_weight_, stalled_calls_), kMostLateWidths * output_.width());
+}
+
 void TaskRunner::startNewest(Group& steps) {
   const auto entry = running_.insert(running_.end(), std::move(queue_.back()));
   queue_.pop_back();
+  entry->started = now();
+  entry->is_late = false;
   busy_weight_ += output_.weight(entry->held.task);
-  running_bytes_ += entry->held.task.state.size();
+  running_bytes_ += entry->bytes();
+  waiting_bytes_ -= entry->bytes();
+  entry->is_weighed = false;
   steps.spawn([this, entry] { runTask(entry); });
 }
 
 void TaskRunner::runTask(Running::iterator entry) {
   const size_t weight = output_.weight(entry->held.task);
-  const size_t bytes = entry->held.task.state.size();
+  const size_t bytes = entry->bytes();
+  const Traced traced(Activity::kTask);
   bool begun = false;
   try {
     if (daemon_.setup.isolating) report(entry->held.number);
     begun = true;
     for (Task& task : output_.run(entry->held.task, entry->held.salvage, &daemon_.tasks_run)) {
-      queue_.push_back({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
+      enqueue({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
     }
     if (entry->reported) finished_.push_back(entry->held.number);
+    if (entry->has_failed) daemon_.outages->noteAnswer();
     unreported_ = true;
   } catch (const Error& error) {
     // A report that has failed is lost, and no later one could stand for it.
     if (!begun || error.fault() != Fault::kUnavailable) failure_ = std::current_exception();
     unreachable_ = Failure{error.fault(), error.what()};
+    entry->has_failed = true;
+    // If the worker can no longer sync, the next report ends this walker. Its successor has nothing on that server.
+    unreported_ = true;
     if (deferred_.empty()) retry_at_ = now() + kRetryPause;
-    deferred_.push_back(std::move(*entry));
+    defer(std::move(*entry));
   } catch (const std::exception&) {
     failure_ = std::current_exception();
-    deferred_.push_back(std::move(*entry));
+    defer(std::move(*entry));
   }
+  if (entry->is_weighed) weight_at_[*entry->server] -= weight;
   if (output_.worker().isHeldUp()) ordered_.notifyAll();
+  if (entry->is_late) late_weight_ -= weight;
   running_.erase(entry);
   busy_weight_ -= weight;
   running_bytes_ -= bytes;

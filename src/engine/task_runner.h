@@ -15,6 +15,7 @@ struct DaemonConnection {
   std::map<uint64_t, Buffer> lent;  // by slot, until the daemon has stored them
   WalkerSetup setup;
   uint64_t queued = 0;
+  uint64_t running = 0;
   uint64_t tasks_run = 0;
   bool ready = false;
   std::shared_ptr<OutageClock> outages = std::make_shared<OutageClock>();
@@ -39,7 +40,13 @@ class TaskRunner {
   struct Entry {
     HeldTask held;
     bool reported = false;        // the daemon knows it
+    bool has_failed = false;      // here, for lack of a server
     std::optional<Meter> server;  // Worker::serverOf(), once it has been asked
+    bool is_weighed = false;      // in `weight_at_`
+    Instant started;
+    bool is_late = false;  // it runs, and does not count against the width
+
+    size_t bytes() const { return held.task.state.size(); }
   };
   using Running = std::list<Entry>;
 
@@ -47,8 +54,15 @@ class TaskRunner {
   void shareIfAsked();
   bool shareKnown();
   void handBack();
+  bool hasBacklog() const;
   bool canStart() const;
+  void enqueue(Entry entry);
+  void defer(Entry entry);
+  bool isFull() const;
+  bool chooseNext();
   bool passLaggards();
+  void passStalledServers();
+  size_t extraWidth() const;
   void startNewest(Group& steps);
   void runTask(Running::iterator entry);
 
@@ -73,7 +87,12 @@ class TaskRunner {
   uint64_t next_number_ = 2;
   uint64_t known_below_ = 0;  // of its own numbers; a report that is still on its way does not count
   size_t busy_weight_ = 0;
+  std::map<Meter, size_t> weight_at_;  // of the running tasks, but for those begun since a server last lagged
+  size_t late_weight_ = 0;             // of that
+  std::vector<Meter> stalled_;
+  size_t stalled_calls_ = 0;
   size_t running_bytes_ = 0;
+  size_t waiting_bytes_ = 0;  // of `queue_` and `deferred_`
   size_t sending_bytes_ = 0;
 
   bool share_ = false;

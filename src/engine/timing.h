@@ -75,25 +75,36 @@ constexpr Duration kStopPatience = 5s;
 
 // A shard's last checkpoint is often empty and quick, so a slow one is remembered for a while.
 constexpr Duration kCommitHalfLife = 5s;
-// A shard that has kept idle jobs waiting this long gets a speculative copy. It doubles whenever the holder wins.
-constexpr Duration kSpeculationPatience = 10s;
+// A shard that has kept another machine idle this long gets a speculative copy. It doubles whenever the holder wins.
+constexpr Duration kSpeculationPatience = 1500ms;
+// On the holder's own machine, a copy helps only if a process or a request is stuck.
+constexpr Duration kSpeculationPatienceAtHome = 10s;
 constexpr Duration kLongestSpeculationPatience = 20s;
 // The quota is what the holder has lately run in kUsualTrial. Neither waits for it longer than kLongestTrial.
 constexpr Duration kUsualTrial = 3s;
-constexpr Duration kLongestTrial = 15s;
-// A copy that has met its quota waits as long again, and at least this long.
+constexpr Duration kLongestTrial = 30s;
+// A copy that has met its quota waits as long again, within these bounds.
 constexpr Duration kLeastHandicap = 1s;
+constexpr Duration kLongestHandicap = 2s;
 // A job that a copy outruns takes no work for this long, and for twice as long each further time.
-constexpr Duration kFirstBackOff = 2min;
+constexpr Duration kFirstBackOff = 30s;
 constexpr Duration kLongestBackOff = 16min;
 
-// After failing to reach a server: the pause before the next try, and how long the job counts as impaired.
+// After failing to reach a server: the pause before the next try, and how long the job counts as impaired if
+// nothing shows that the server is back.
 constexpr Duration kRetryPause = 1s;
 constexpr Duration kImpairedFor = 15s;
-// A job with a call to a mount that has been out this long counts as hung, and its machine as impaired for kHungFor.
-// The first doubles each time, so that slow work still ends.
+// A job that has no call left to probe a silent server waits so long for work, and twice as long each further time.
+constexpr Duration kFirstPauseWithoutProbe = 2s;
+constexpr Duration kLongestPauseWithoutProbe = 45s;
+// A job with a call to a mount that has been out this long counts as hung, with its machine. That doubles each time, so
+// that slow work still ends.
 constexpr Duration kHungCall = 15s;
-constexpr Duration kHungFor = 2min;
+// It stays hung for this long after its last sign of that.
+constexpr Duration kHangMemory = 1s;
+// And in all for at least this long, which doubles too, since a mount may answer some calls and not others.
+constexpr Duration kFirstLeastHang = 3s;
+constexpr Duration kLongestLeastHang = 2min;
 // A run that has done its work removes what it no longer needs for this long. A prune removes the rest.
 constexpr Duration kLongestTidying = 10s;
 // Machines that find a night over by their own clocks wait this long for a command with a new deadline.

@@ -75,6 +75,7 @@ void WalkerConnection::run() {
     } else if (++failed_starts_ > kMaxFailedStarts) {
       fail(Fault::kFailed, "walkers keep dying as they start");
     }
+    could_not_start_ = !was_ready && unreachable_;
     if (!was_ready && end == End::kDied) sleepFor(unreachable_ ? kRetryPause : failed_starts_ * 10ms);
   }
 }
@@ -83,7 +84,7 @@ WalkerConnection::End WalkerConnection::serve(Process& walker) {
   life_ = std::make_shared<std::monostate>();
   order_ = {};
   order_due_ = abandoned_ = reporting_ = unreachable_ = productive_ = false;
-  stamp_ = borrowed_ = queued_ = running_alone_ = 0;
+  stamp_ = borrowed_ = queued_ = running_ = running_alone_ = 0;
   FrameStream frames(walker.stream());
   End end = End::kAbandoned;
   try {
@@ -154,6 +155,7 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     unreachable_ = message.failure.has_value();
     if (unreachable_) state_.reachability.noteFailure(message.failure->message);
     queued_ = message.queued;
+    running_ = message.running;
     if (message.credit) state_.credit.hear(credit_, std::move(*message.credit));
     if (message.delays) state_.credit.hear(credit_, std::move(*message.delays));
     if (message.report) apply(std::move(*message.report));
@@ -161,6 +163,7 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     dry_ = message.running_dry || (dry_ && queued_ == 0);
     const bool moved = message.report || !message.returned.empty() || message.running_dry;
     const bool was_ready = std::exchange(ready_, message.ready);
+    if (ready_ && std::exchange(could_not_start_, false)) outages.noteAnswer();
     if (was_ready != ready_ || moved) state_.changed();
     if (!message.object.empty()) {
       Buffer bytes = message.shared ? borrow(walker, *message.shared) : Buffer(std::move(frame.payload));

@@ -58,6 +58,7 @@ class WalkerConnection {
   bool asked() const { return order_.share; }
   bool reporting() const { return reporting_; }
   uint64_t queued() const { return busy() ? queued_ : 0; }
+  uint64_t running() const { return busy() ? running_ : 0; }
   // Of the layers that it keeps (engine/own_layers.h).
   const std::string& writer() const { return writer_; }
   void copyTasks(std::vector<Task>& out) const;
@@ -102,6 +103,7 @@ class WalkerConnection {
   CreditRelay::Walker credit_{.notify = [this] { sendOrderSoon(); }};
   uint64_t stamp_ = 0;
   uint64_t queued_ = 0;
+  uint64_t running_ = 0;
   uint64_t borrowed_ = 0;  // slots of its shared memory
   uint64_t running_alone_ = 0;
   std::string writer_;
@@ -111,6 +113,7 @@ class WalkerConnection {
   unsigned crash_blame_ = 0;
   unsigned kill_blame_ = 0;
   unsigned failed_starts_ = 0;
+  bool could_not_start_ = false;  // for lack of a server
   Duration patience_ = kWalkerSilence;
 };
 

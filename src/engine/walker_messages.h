@@ -61,6 +61,7 @@ struct SharedObject {
 // With nothing else set, a sign of life.
 struct WalkerMessage {
   uint64_t queued = 0;
+  uint64_t running = 0;
   uint64_t tasks_run = 0;
   bool ready = false;
   std::string object;  // the key of the frame's payload, or of `shared`

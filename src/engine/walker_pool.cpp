@@ -59,6 +59,12 @@ uint64_t WalkerPool::spareTasks() const {
   return spare;
 }
 
+uint64_t WalkerPool::runningTasks() const {
+  uint64_t running = 0;
+  for (const WalkerConnection& walker : walkers_) running += walker.running();
+  return running;
+}
+
 std::vector<Task> WalkerPool::tasks() const {
   std::vector<Task> tasks = state_.unassigned;
   for (const WalkerConnection& walker : walkers_) walker.copyTasks(tasks);
@@ -136,7 +142,9 @@ void WalkerPool::putBack(std::vector<Task> tasks) {
 }
 
 void WalkerPool::mergeTiers(Tables durable, ObsoleteSegments& obsolete) {
-  walkers_.splice(walkers_.end(), walkers_, walkers_.begin());
+  // The first walker gets these merges, so they take turns. It also gets the first task of a stage, and should then
+  // have the last stage's blocks in its cache.
+  if (!finished()) walkers_.splice(walkers_.end(), walkers_, walkers_.begin());
   Tables later = state_.results.tables;
   for (const auto& [id, table] : durable) later[id].erase(later[id].begin(), later[id].begin() + std::ssize(table));
   const size_t fan_in = mergeFanIn(state_.store);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 
 #include "engine/obsolete_segments.h"
@@ -24,10 +25,12 @@ class WalkerPool {
 
   bool finished() const { return state_.unassigned.empty() && busyWalkers() == 0; }
   size_t busyWalkers() const;
+  bool hasReadyWalker() const { return std::ranges::any_of(walkers_, &WalkerConnection::ready); }
   // Over all shards.
   uint64_t tasksRun() const { return state_.tasks_run; }
   // About how many tasks are waiting.
   uint64_t spareTasks() const;
+  uint64_t runningTasks() const;
   std::vector<Task> tasks() const;
   // Before results() goes into a checkpoint. It does not wait.
   void sealResults(ObsoleteSegments& obsolete);

@@ -7,11 +7,11 @@
 namespace sheaf {
 namespace {
 
-// So that an errand that has begun also ends.
+// So that a background task that has begun also ends.
 constexpr double kLeastPart = 1.0 / 64;
-// A stage that is held back is to use a little more than the window, so that noise leaves errands nothing.
+// A stage that is held back is to use a little more than the window, so that noise leaves background tasks nothing.
 constexpr double kAim = 1.1;
-// Quicker steps would undo the window's swing.
+// Quicker steps would fill the window's dips.
 constexpr double kGain = 0.1;
 constexpr double kMostGrowth = 1.15;
 constexpr double kMostWindowsForAWalker = 2;
@@ -27,27 +27,27 @@ void WindowSplit::hearOfStage(const Delays& delays) {
   if (delays.held_back > 0) held_back_at_ = now();
 }
 
-void WindowSplit::tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_errands) {
+void WindowSplit::tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_background_tasks) {
   const double seconds = std::max(toSeconds(now() - std::exchange(ticked_at_, now())), 1e-3);
   // By Little's law.
   const double in_flight = static_cast<double>(std::exchange(stage_us_, 0)) / 1e6 / seconds;
   in_flight_ = kMemory * in_flight_ + (1 - kMemory) * in_flight;
   // What is heard now was about two ticks ago.
-  swing_ = kMemory * swing_ + (1 - kMemory) * window.swingAt(time - 2 * kWindowTick);
-  const double used = in_flight_ / std::max(swing_ * static_cast<double>(window.requests) / WindowShare::kUnit, 1.0);
-  errands_part_ = std::max(1 - used, kLeastPart);
+  allowed_ = kMemory * allowed_ + (1 - kMemory) * window.partAt(time - 2 * kWindowTick);
+  const double used = in_flight_ / std::max(allowed_ * static_cast<double>(window.requests) / WindowShare::kUnit, 1.0);
+  background_tasks_part_ = std::max(1 - used, kLeastPart);
   // The stage's requests may come in bursts, or from few of its walkers. By itself it would get a larger window until
-  // they filled the server, but errands keep that full.
+  // they filled the server, but background tasks keep that full.
   const bool is_held_back = std::exchange(is_held_back_, false);
   if (in_flight > 0 || stage_walkers == 0)
     stage_part_ *=
         is_held_back ? std::min(std::pow(kAim / std::max(used, kLeastPart), kGain), kMostGrowth) : 1 / kMostGrowth;
-  has_errands_ = has_errands;
+  has_background_tasks_ = has_background_tasks;
   const double most = kMostWindowsForAWalker * static_cast<double>(std::max<size_t>(stage_walkers, 1));
-  stage_part_ = std::clamp(stage_part_, 1.0, has_errands ? most : 1.0);
+  stage_part_ = std::clamp(stage_part_, 1.0, has_background_tasks ? most : 1.0);
 }
 
-bool WindowSplit::sparesStage() const { return has_errands_ && now() - kHoldMemory > held_back_at_; }
+bool WindowSplit::sparesStage() const { return has_background_tasks_ && now() - kHoldMemory > held_back_at_; }
 
 WindowShare WindowSplit::scaled(WindowShare share, double part) {
   if (!share.holds) return share;

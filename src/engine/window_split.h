@@ -4,16 +4,18 @@
 
 namespace sheaf {
 
-// Divides one server's window between the lanes. The stage may use all of it, and errands get what it does not use.
+// Divides one server's window between the lanes. The stage may use all of it, and background tasks get what it does not
+// use.
 class WindowSplit {
  public:
   void hearOfStage(const Delays& delays);
-  // `window` is all of it, and `time` the lead's. Without errands at the server, the stage's share is left as it is.
-  void tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_errands);
+  // `window` is all of it, and `time` the lead's. Without background tasks at the server, the stage's share is left as
+  // it is.
+  void tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_background_tasks);
   // Each takes what a walker would get if its lane had the window to itself.
   WindowShare ofStage(const WindowShare& whole) const { return scaled(whole, stage_part_); }
-  WindowShare ofErrands(const WindowShare& whole) const { return scaled(whole, errands_part_); }
-  // Whether a full window has lately held back only errands, so that more of the stage's work would fit.
+  WindowShare ofBackgroundTasks(const WindowShare& whole) const { return scaled(whole, background_tasks_part_); }
+  // Whether a full window has lately held back only background tasks, so that more of the stage's work would fit.
   bool sparesStage() const;
 
  private:
@@ -24,10 +26,10 @@ class WindowSplit {
   Instant ticked_at_ = now();
   Instant held_back_at_ = Instant::min();
   double in_flight_ = 0;  // the stage's, smoothed
-  double swing_ = 1;      // the part of the window that the swing has allowed, likewise
+  double allowed_ = 1;    // the part of the window that its dips have left, likewise
   double stage_part_ = 1;
-  double errands_part_ = 1;
-  bool has_errands_ = false;
+  double background_tasks_part_ = 1;
+  bool has_background_tasks_ = false;
 };
 
 }  // namespace sheaf

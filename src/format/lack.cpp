@@ -9,7 +9,7 @@ Lack usualLack(Note::Reason reason) {
   switch (reason) {
     case Note::kBusy:
       return {.word = "busy",
-              .meaning = "kept changing while it was read, or was written behind a closed directory",
+              .meaning = "kept changing while it was read, or was written in a directory that had just become private",
               .explains_skip = true,
               .leaves_name_open = true};
     case Note::kVanished:
@@ -87,9 +87,9 @@ Lack usualLack(Note::Reason reason) {
               .extent = Lack::kAnywhere};
     case Note::kClosed:
       return {.word = "closed",
-              .meaning = "is saved readable by its owner alone, since it may have been read behind a closed directory",
+              .meaning = "is saved readable by its owner alone, since it may have been read in a private directory",
               .copy = Lack::kInexact,
-              .flaw = "rights: it is closed to others, since it may have been read behind a closed directory"};
+              .flaw = "rights: it is closed to others, since it may have been read in a private directory"};
   }
   return {.word = "unknown", .meaning = "was skipped"};
 }

@@ -100,7 +100,7 @@ struct Schema<Doubt> {
     visit(optional(2), &Doubt::since);
     visit(optional(3), &Doubt::places);
     visit(optional(4), &Doubt::anywhere);
-    visit(optional(5), &Doubt::awaits_look);
+    visit(optional(5), &Doubt::awaits_rescan);
     visit(optional(6), &Doubt::is_unproved);
     visit(optional(7), &Doubt::awaited);
   }
@@ -112,6 +112,20 @@ struct Schema<Lineage> {
     visit(optional(1), &Lineage::label);
     visit(optional(2), &Lineage::by_path);
     visit(optional(3), &Lineage::images);
+  }
+};
+
+template <>
+struct Schema<NightRecord> {
+  static void fields(const auto& visit) {
+    visit(optional(1), &NightRecord::sequence);
+    visit(optional(2), &NightRecord::time);
+    visit(optional(3), &NightRecord::seconds);
+    visit(optional(4), &NightRecord::verdict);
+    visit(optional(5), &NightRecord::bytes);
+    visit(optional(6), &NightRecord::bytes_added);
+    visit(optional(7), &NightRecord::changed);
+    visit(optional(8), &NightRecord::removed);
   }
 };
 
@@ -144,6 +158,7 @@ struct Schema<RunFacts> {
     visit(optional(26), &RunFacts::doubts);
     visit(required(27), &RunFacts::is_filtered);
     visit(optional(28), &RunFacts::lineage);
+    visit(optional(29), &RunFacts::nights);
   }
 };
 
@@ -248,6 +263,18 @@ struct Schema<DrillRecord> {
     visit(optional(3), &DrillRecord::pieces);
     visit(optional(4), &DrillRecord::pieces_compared);
     visit(optional(5), &DrillRecord::failures);
+  }
+};
+
+template <>
+struct Schema<PruneRecord> {
+  static void fields(const auto& visit) {
+    visit(optional(1), &PruneRecord::ended);
+    visit(optional(2), &PruneRecord::objects);
+    visit(optional(3), &PruneRecord::stored_bytes);
+    visit(optional(4), &PruneRecord::unused_bytes);
+    visit(optional(5), &PruneRecord::sequences);
+    visit(optional(6), &PruneRecord::freed);
   }
 };
 
@@ -402,6 +429,9 @@ void TableRoot::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void DrillRecord::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void DrillRecord::decodeFrom(Decoder& in) { tagged::get(in, *this); }
+
+void PruneRecord::encodeTo(Encoder& out) const { tagged::put(out, *this); }
+void PruneRecord::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void Hold::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void Hold::decodeFrom(Decoder& in) { tagged::get(in, *this); }

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/retry.h"
+#include "base/trace.h"
 #include "base/warnings.h"
 #include "ledger/backends.h"
 #include "store/http/service.h"
@@ -303,6 +304,7 @@ class EtcdLedger final : public Ledger {
   }
 
   HttpResponse send(std::string_view method, const Json& arguments) {
+    const Traced traced(Activity::kLedger);
     if (!chosen_ && endpoints_ > 1) chooseCluster();
     try {
       if (!is_replaced_) {

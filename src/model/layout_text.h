@@ -1,6 +1,6 @@
 #pragma once
 
-// A layout as the text of the xattr that `simfs mount` shows (docs/simfs-tools.md):
+// A layout as the text of the xattr that `simfs mount` shows (simfs/README.md):
 //
 //   extent=1048576:65536:1::3 extent=eof:1048576:4:flash:0,1,2,3 dirstripes=2 defaultdirstripes=2
 

@@ -64,6 +64,7 @@ class SimfsLayouts : public LayoutFormat {
   int write(const Node& node, FileType /*type*/, const Layout& layout) const override {
     return node.setXattr(kSimfsLayoutXattr, formatLayout(layout));
   }
+  bool inheritsExactly() const override { return true; }
   bool owns(ByteView xattr) const override { return xattr == kSimfsLayoutXattr; }
 
   // A directory's striping comes from its parent's default. Others may be making directories in the same parent, so it

@@ -217,6 +217,7 @@ void Volume::addProject(const Node& node, Attributes& attributes) const {
   if (isSpecial(attributes.type)) {
     if (reachesProjectOfSpecial(traits_)) return readProject(node, traits_, attributes);
     if (lustre) attributes.project = lustre::projectOfSpecial(node);
+    if (traits_.handles == Traits::kSimfs) attributes.project = cachedLustreProject(node).value_or(0);
     if (givesProjectToSpecial(traits_)) attributes.project = projectPassedOnTo(node);
   } else if (const std::optional<uint32_t> cached = lustre ? cachedLustreProject(node) : std::nullopt) {
     attributes.project = *cached;

@@ -22,6 +22,9 @@ struct KeyInfo {
 void requireSoundKey(ByteView bytes);
 // Returns the new key's id. Refuses an empty password.
 std::string addKey(Store& store, const RepositoryAccess& access, ByteView password, const PasswordCost& cost = {});
+// Like the one in repository.h, with a first key of that cost.
+RepositoryAccess initRepository(const std::string& location, const std::string& ledger, bool encrypt, ByteView password,
+                                const PasswordCost& cost);
 // Oldest first. One that is damaged has only its id.
 std::vector<KeyInfo> listPasswordKeys(Store& store);
 // A key is removed with its old versions, and the user is warned if one may be left.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "model/unlisted_xattrs.h"
 #include "restore/entering.h"
 #include "restore/replacing.h"
 #include "restore/worker.h"
@@ -29,12 +30,13 @@ class NameSorter {
   // The names of `range`, from where `names` stands. What is beyond `most` of them is left to other tasks.
   void take(const DirectoryTask& directory, const KeyRange& range, JoinCursor& names, size_t most) {
     const Bytes target = encode(directory.target);
+    const size_t huge = directory.target.is_huge ? SIZE_MAX : context_.target.habits().huge_names;
     const auto damage = names.at(range.from, directory.place, [&](Cursor& cursor) {
-      for (; cursor.row() != nullptr && range.contains(cursor.row()->key); cursor.next()) {
-        if (most-- == 0) {
-          return spawnNames(context_, TaskKind::kList, directory, {Bytes(cursor.row()->key), range.to}, kListedNames,
-                            step_);
-        }
+      for (size_t taken = 0; cursor.row() != nullptr && range.contains(cursor.row()->key); cursor.next(), ++taken) {
+        if (taken == std::min({most, huge, kFewRows}) &&
+            leaveIfHuge(directory, {Bytes(cursor.row()->key), range.to}, huge - taken))
+          return;
+        if (taken == most) return leave(directory, {Bytes(cursor.row()->key), range.to});
         handOn(directory, target, *cursor.row());
       }
     });
@@ -46,6 +48,19 @@ class NameSorter {
   void finish(size_t most) { handDown(std::move(below_), TaskKind::kMakeDirectories, most, step_); }
 
  private:
+  void leave(const DirectoryTask& directory, const KeyRange& rest) {
+    spawnNames(context_, TaskKind::kList, directory, rest, kListedNames, step_);
+  }
+
+  // It is if the catalog's index shows more than about `usual` names in `rest`.
+  bool leaveIfHuge(DirectoryTask directory, const KeyRange& rest, size_t usual) {
+    if (usual > kListedNames || (usual > 1 && namesOf(context_, directory).divide(rest, usual / 2, 2, 0).size() < 2))
+      return false;
+    directory.target.is_huge = true;
+    leave(directory, rest);
+    return true;
+  }
+
   void handOn(const DirectoryTask& directory, const Bytes& target, const Row& row) {
     const std::optional<ChosenName> name = wantedName(context_, directory, row);
     if (!name) return;
@@ -68,11 +83,11 @@ class NameSorter {
   size_t bytes_ = 0;
 };
 
-// Where to make it: in its parent, or in the veil if it is new in the root.
+// Where to make it: in its parent, or in the veil if it is the top of a new tree.
 TargetDirectory homeOf(Context& context, const DirectoryTask& task) {
   TargetDirectory home = task.target;
-  if (task.depth > 1 || !context.moment.veils) return home;
-  const std::unique_ptr<TargetObject> veil = context.staging.openVeil(treeInVeil(context.parameters));
+  if (!home.veils_below || context.scope.wayTo(task.id) != nullptr) return home;
+  const std::unique_ptr<TargetObject> veil = context.openVeilFor(task.place.parent);
   if (home.origin != Origin::kNew &&
       openObject(context.target, home.handle, FileType::kDirectory)->lookUp(task.place.name)) {
     // What an earlier attempt has built of it may be half written, and would only take up room.
@@ -96,10 +111,12 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
   for (int look = 0; look < 3; ++look) {
     std::unique_ptr<TargetObject> directory = isOwn(made.origin) ? nullptr : parent.object().lookUp(name);
     const bool was_there = directory != nullptr;
-    context.staging.requireLatelyUncleared(context.moment.area(Area::kFiles));
+    const Area area = context.moment.area(Area::kFiles);
+    if (was_there) context.staging.requireLatelyUncleared(area);
+    const Destination fenced{.fence = context.staging.fence(area)};
     const auto create = [&] {
       try {
-        directory = parent.object().create(name, unfinishedDirectory(saved.layout, parameters.staging, name), {});
+        directory = parent.object().create(name, unfinishedDirectory(saved.layout, parameters.staging, name), fenced);
         return 0;
       } catch (const TargetError& failure) {
         return failure.error;
@@ -165,15 +182,21 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
     }
   }
   const Handle parent = task.depth > 0 ? task.target.handle : Handle();
+  const bool may_veil = task.depth > 0 ? task.target.veils_below : context.moment.veils;
   const Way way = std::exchange(task.target, std::move(entered->target)).way;
+  task.target.is_huge = false;
+  // CephFS moves nothing from one quota to another.
+  const bool is_border =
+      task.target.stages_locally || (task.depth > 0 && std::ranges::any_of(saved.xattrs, isUnlisted));
+  task.target.veils_below = may_veil && context.scope.wayTo(task.id) != nullptr && !is_border;
   if (isOwn(task.target.origin)) {
     task.target.way = way.through(way.fit(saved), saved, parameters.own_user);
     task.target.has_token = false;
   }
   if (needsSurvey(context, task))
     step.spawn(makeTask(TaskKind::kSurvey, ListTask{task, prefixRange(idKey(task.id))}, kBatchWeight));
-  if (task.depth == 1 && context.isVeiled(task.target))
-    step.put(kVeiled, idKey(task.id), encode(MadeDirectory{.directory = task, .way = way}));
+  if (may_veil && context.isVeiled(task.target))
+    step.put(kVeiled, idKey(task.id), encode(MadeDirectory{.directory = task, .parent = parent, .way = way}));
   step.put(kDirectories, idKey(task.id),
            encode(MadeDirectory{task, record.value_or(""), entered->before, parent, way, entered->at_first}));
   return true;
@@ -184,7 +207,7 @@ void makeAndList(Context& context, std::vector<DirectoryTask> directories, size_
   const ObjectId last = directories.back().id;
   std::vector<std::optional<Bytes>> records;
   records.reserve(directories.size());
-  JoinCursor objects(context.snapshot.objects(), last);
+  JoinCursor objects(context.snapshot.objects(), directories);
   for (size_t bytes = 0; records.size() < directories.size() && bytes < kBatchBytes;) {
     const DirectoryTask& directory = directories[records.size()];
     records.push_back(joinRecord(objects, directory.id, directory.place, step));
@@ -197,7 +220,7 @@ void makeAndList(Context& context, std::vector<DirectoryTask> directories, size_
   parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
     if (!makeDirectory(context, directories[i], records[i], step)) directories[i].id = {};
   });
-  JoinCursor names(context.snapshot.names(), last);
+  JoinCursor names(context.snapshot.names(), directories);
   JoinCursor chosen(context.table(kChosen), last);
   NameSorter sorter(context, step);
   for (const DirectoryTask& directory : directories) {

@@ -2,7 +2,9 @@
 // staging area by many tasks, or compared with the one that is there, and a later stage draws the conclusion.
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/retry.h"
 #include "browse/file_reader.h"
 #include "restore/awaiting.h"
 #include "restore/placement.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr uint64_t kContentBytesPerTask = 8 * kMiB;
 // The most files that one fiber makes in one directory without opening it again.
 constexpr size_t kRunFiles = 64;
+// A running task can be neither stolen nor saved. So it begins no file after this long, and leaves the rest to another.
+constexpr Duration kLongestBeginning = 2s;
 constexpr uint64_t kRoomIfUnknown = 128 * kGiB;
 constexpr int kMostTriesInVain = 4;
 
@@ -23,31 +27,53 @@ struct File {
   std::optional<StagedFile> staged;
   bool left = false;         // for lack of room
   bool crowded_out = false;  // of its quota
+  Bytes key;
+  std::optional<Error> unreachable;
 };
 
-// This task's share of the rows. Other tasks get the rest, in shares of about equal bytes.
-std::vector<File> takeFiles(Context& context, const RangeTask& task, Step& step) {
-  TableReader& table = context.table(inputOf(kWork));
-  if (!task.divided && spawnPartitions(table, task.range, batchesOf(TaskKind::kMakeFiles), step)) return {};
-  const Batch batch = readBatch(table, task.range);
+// The rows that one task answers for.
+struct Share {
+  // Leaves all but so many of the files to another task.
+  void keepFirst(size_t count, TaskKind kind, Step& step) {
+    if (count < files.size()) next = files[count].key;
+    if (next) spawnRest(step, kind, {*next, end});
+    files.resize(count);
+  }
+
   std::vector<File> files;
+  std::optional<Bytes> next;  // the first row that is not among them
+  Bytes end;
+};
+
+// Other tasks get the rest, in shares of about equal bytes.
+Share takeFiles(Context& context, TaskKind kind, const RangeTask& task, Step& step) {
+  TableReader& table = context.table(inputOf(kWork));
+  const bool is_chain = kind == TaskKind::kMakeFilesOfHuge;
+  Partitioning parts = batchesOf(kind);
+  if (is_chain) parts.rows = kChainRows;
+  if (!task.divided && spawnPartitions(table, task.range, parts, step)) return {};
+  Batch batch = readBatch(table, task.range);
+  Share share{.end = task.range.to};
   std::vector<Bytes> others;
   uint64_t bytes = 0;
-  for (const auto& [key, value] : batch.rows) {
-    File file{decode<FileWork>(value)};
+  for (auto& [key, value] : batch.rows) {
+    File file{.work = decode<FileWork>(value), .key = std::move(key)};
     file.record = context.wanted(file.work.record);
     if (bytes >= kContentBytesPerTask) {
-      others.push_back(key);
+      others.push_back(file.key);
       bytes = 0;
     }
     bytes += file.record.content.size;
-    if (others.empty()) files.push_back(std::move(file));
+    if (others.empty()) share.files.push_back(std::move(file));
   }
-  if (batch.rest) others.push_back(batch.rest->from);
-  for (size_t i = others.size(); i-- > 0;) {
-    spawnRest(step, TaskKind::kMakeFiles, {others[i], i + 1 < others.size() ? others[i + 1] : task.range.to});
+  // A chain goes on only once this task has ended.
+  if (is_chain && others.empty() && batch.rest) {
+    share.next = batch.rest->from;
+  } else if (batch.rest) {
+    others.push_back(batch.rest->from);
   }
-  return files;
+  for (const Bytes& from : others | std::views::reverse) spawnRest(step, kind, {from, std::exchange(share.end, from)});
+  return share;
 }
 
 // The pieces that start in the task's range. Nothing if they are too many, and other tasks have got them. So only a
@@ -107,9 +133,11 @@ void allotRange(Context& context, const PartTask& task) {
 void attemptOn(Context& context, Step& step, const FileWork& work, absl::FunctionRef<void()> call) {
   const std::optional<RestoreRemark> trouble = catchTrouble(work.place, call);
   if (!trouble || context.waitsOut(*trouble, step) || work.mode == FileWork::kAdopt) return;
-  // An earlier run of this task may have left a part of it.
-  if (context.isVeiled(work.directory))
-    std::ignore = catchTrouble({}, [&] { context.staging.removeVeiled(work.directory.handle, work.name()); });
+  // An earlier run of this task may have left a part of it. But if the area is going, a later one has left it whole.
+  const auto remove = [&] {
+    context.staging.removeVeiled(context.moment.area(Area::kFiles), work.directory.handle, work.name());
+  };
+  if (context.makesFilesIn(work.directory) && !trouble->went_missing) std::ignore = catchTrouble({}, remove);
   stopIfQuotaSpoilsPath(context, *trouble);
   remark(step, *trouble);
 }
@@ -150,21 +178,65 @@ class Fullness {
   std::optional<Error> full_;
 };
 
-// Visits the files of one directory in turn, and so many such runs at once.
-void forEachInRuns(Context& context, std::vector<File>& files, size_t at_once,
-                   absl::FunctionRef<void(File&, OpenDirectory&)> visit) {
+// Whether the files of that directory are likely to be there, and to be read from a disk.
+bool gainsByReadingAhead(const Context& context, const FileWork& work) {
+  return work.directory.origin != Origin::kNew && work.mode != FileWork::kReplace &&
+         (context.moment.pass == 0 || !context.parameters.wishes.order.empty()) && context.target.habits().reads_ahead;
+}
+
+// The files that one fiber takes in turn end there. New ones of a large directory go one by one, since they may all
+// wait for its lock.
+std::vector<size_t> endsOfRuns(const Context& context, const std::vector<File>& files, size_t at_once) {
   const size_t run_files = std::clamp<size_t>(files.size() / at_once, 1, kRunFiles);
-  std::vector<size_t> starts;
-  for (size_t i = 0; i < files.size(); ++i) {
-    if (i == 0 || i - starts.back() == run_files || files[i].work.place.parent != files[i - 1].work.place.parent) {
-      starts.push_back(i);
-    }
+  std::vector<size_t> ends;
+  for (size_t from = 0, to = 0; from < files.size();) {
+    while (to < files.size() && files[to].work.place.parent == files[from].work.place.parent) ++to;
+    const bool queues = to - from > kRunFiles && !gainsByReadingAhead(context, files[from].work);
+    while (from < to) ends.push_back(from = std::min(from + (queues ? 1 : run_files), to));
   }
-  starts.push_back(files.size());
-  parallelFor(starts.size() - 1, at_once, [&](size_t run) {
-    OpenDirectory directory(context, Area::kFiles);
-    for (size_t i = starts[run]; i < starts[run + 1]; ++i) visit(files[i], directory);
+  return ends;
+}
+
+void readAhead(Context& context, std::span<const File> run, OpenDirectory& directory) {
+  if (!gainsByReadingAhead(context, run.front().work)) return;
+  std::vector<ExpectedFile> expected;
+  for (const File& file : run)
+    expected.push_back({file.work.name(), file.record.attributes.size, file.record.attributes.mtime});
+  // Each file meets the same trouble in its turn.
+  const auto ask = [&] { directory.at(run.front().work.directory).object().readAhead(expected); };
+  tolerate(Fault::kUnavailable, [&] { std::ignore = catchTrouble({}, ask); });
+}
+
+// How the files of a task are gone through.
+struct Runs {
+  size_t at_once = 1;
+  size_t most_fibers = SIZE_MAX;
+  Instant until = Instant::max();  // none but the first begins later
+  bool reads_ahead = false;
+};
+
+// Returns how many files it has visited.
+size_t forEachInRuns(Context& context, std::vector<File>& files, const Runs& how,
+                     absl::FunctionRef<void(File&, OpenDirectory&)> visit) {
+  const std::vector<size_t> ends = endsOfRuns(context, files, how.at_once);
+  size_t runs = 0;
+  size_t begun = 0;
+  parallelFor(std::min({how.at_once, how.most_fibers, ends.size()}), how.at_once, [&](size_t) {
+    for (OpenDirectory directory(context, Area::kFiles); runs < ends.size() && (runs == 0 || now() < how.until);) {
+      const size_t end = ends[runs++];
+      const std::span run = std::span(files).first(end).subspan(std::exchange(begun, end));
+      if (how.reads_ahead) readAhead(context, run, directory);
+      for (File& file : run) visit(file, directory);
+    }
   });
+  return begun;
+}
+
+// Behind a slow link, what a task has begun may take far longer than kLongestBeginning. So tasks begin few files
+// at once, and more as long as they end in time.
+size_t fittingInTime(size_t at_once, Duration took) {
+  const double factor = std::min(1.5 * toSeconds(kLongestBeginning) / toSeconds(took + 1ms), 4.0);
+  return std::max(kFewestFilesAtOnce, static_cast<size_t>(static_cast<double>(at_once) * factor));
 }
 
 // Frees its room before its area goes.
@@ -190,6 +262,24 @@ std::vector<Handle> stagingLocally(const std::vector<File>& files) {
   return directories;
 }
 
+// The other files of the task can do without one whose server is down.
+void runApart(File& file, Step& step, absl::FunctionRef<void(Step&)> work) try {
+  step.runPart(work);
+} catch (const Error& error) {
+  if (error.fault() != Fault::kUnavailable) throw;
+  file.unreachable = error;
+}
+
+// Those go to the next round. If there are no others, the task waits.
+void putOffUnreachable(const std::vector<File>& files, Step& step) {
+  const auto is_unreachable = [](const File& file) { return file.unreachable.has_value(); };
+  for (const File& file : files) {
+    if (!file.unreachable) continue;
+    if (std::ranges::all_of(files, is_unreachable)) throw Error(*file.unreachable);
+    step.put(kWork, file.key, encode(file.work));
+  }
+}
+
 // If its room was needed meanwhile, it is made again.
 void giveName(Context& context, File& file, const StagedFile& staged, OpenDirectory& directory, Step& step) {
   int error = 0;
@@ -205,38 +295,49 @@ void giveName(Context& context, File& file, const StagedFile& staged, OpenDirect
 
 }  // namespace
 
-void makeFiles(Context& context, const RangeTask& task, Step& step) {
+void makeFiles(Context& context, TaskKind kind, const RangeTask& task, Step& step) {
   // Those that find the target full try again once others have replaced the files that were there, at last alone.
   bool alone = false;
-  std::vector<File> files = takeFiles(context, task, step);
+  Share taken = takeFiles(context, kind, task, step);
+  std::vector<File>& files = taken.files;
+  const size_t at_once = context.callsAtOnce(weightOf(kind));
   const Area area = context.moment.area(Area::kFiles);
   const std::vector<Handle> directories = stagingLocally(files);
   const Bytes claim = context.staging.claim(area, directories);
   const bool has_large =
       std::ranges::any_of(files, [](const File& file) { return file.record.data == ObjectRecord::kChunked; });
   std::vector<File> crowded_out;
-  for (int in_vain = 0; !files.empty();) {
-    const size_t before = files.size();
-    const Budget::Lease share = context.room.take(alone ? kWidth : kBatchWeight);
+  for (int round = 0, in_vain = 0; !files.empty(); ++round) {
+    const Budget::Lease share = context.room.take(alone ? kWidth : weightOf(kind));
     Fullness fullness;
-    forEachInRuns(context, files, alone ? 1 : context.callsAtOnce(), [&](File& file, OpenDirectory& directory) {
+    const auto begin = [&](File& file, OpenDirectory& directory) {
       file.left = !fullness.attempt(context, step, file.work, [&] {
         file.crowded_out = isCrowdedOut(context, file.work, [&] {
-          file.staged = Placement(context, directory.at(file.work.directory), file.work, file.record, step).begin();
+          runApart(file, step, [&](Step& part) {
+            file.staged = Placement(context, directory.at(file.work.directory), file.work, file.record, part).begin();
+          });
         });
       });
-    });
+    };
+    const Instant began = now();
+    const Instant until = round == 0 ? began + kLongestBeginning : Instant::max();
+    const size_t fibers = std::min(at_once, context.most_files_at_once);
+    const size_t before =
+        forEachInRuns(context, files, {alone ? 1 : at_once, fibers, until, /*reads_ahead=*/true}, begin);
+    if (before >= fibers) context.most_files_at_once = fittingInTime(fibers, now() - began);
+    if (round == 0) taken.keepFirst(before, kind, step);
     if (std::ranges::any_of(files, [](const File& file) { return file.staged.has_value(); })) context.target.sync();
-    forEachInRuns(context, files, context.callsAtOnce(), [&](File& file, OpenDirectory& directory) {
+    forEachInRuns(context, files, {at_once}, [&](File& file, OpenDirectory& directory) {
       const std::optional<StagedFile> staged = std::exchange(file.staged, std::nullopt);
       if (!staged) return;
       bool named = false;
       file.left = !Fullness().attempt(context, step, file.work, [&] {
-        giveName(context, file, *staged, directory, step);
+        runApart(file, step, [&](Step& part) { giveName(context, file, *staged, directory, part); });
         named = true;
       });
       if (!named) discard(context, staged->staging, staged->temporary);
     });
+    putOffUnreachable(files, step);
     for (File& file : files) {
       if (std::exchange(file.crowded_out, false)) crowded_out.push_back(file);
     }
@@ -282,7 +383,7 @@ void takeTurns(Context& context, const TurnTask& task, Step& step) {
     files.push_back(std::move(file));
   }
   context.staging.claim(context.moment.area(Area::kFiles), stagingLocally(files));
-  forEachInRuns(context, files, context.callsAtOnce(), [&](File& file, OpenDirectory& directory) {
+  forEachInRuns(context, files, {context.callsAtOnce()}, [&](File& file, OpenDirectory& directory) {
     attemptOn(context, step, file.work,
               [&] { Placement(context, directory.at(file.work.directory), file.work, file.record, step).stage(); });
   });

@@ -66,7 +66,7 @@ void remarkOnNotes(JoinCursor& notes, ObjectId file, ByteView record, const Plac
 void remarkOnGaps(Context& context, const std::vector<DirectoryTask>& directories, Step& step) {
   if (directories.empty()) return;
   JoinCursor of_objects(context.snapshot.notes(), directories.back().id);
-  JoinCursor of_names(context.snapshot.notes(), {});
+  JoinCursor of_names(context.snapshot.notes(), ObjectId());
   for (const DirectoryTask& directory : directories) {
     const auto trouble = remarkOnDirectory(context, directory, of_objects, step);
     const auto other = forEachNote(of_names, idKey({}) + idKey(directory.id), directory.place,

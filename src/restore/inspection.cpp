@@ -49,27 +49,52 @@ bool liesInClosedDirectory(Context& context, ObjectId directory) {
   return static_cast<bool>(directory);
 }
 
+struct Name {
+  const Bytes& inTarget() const { return placed.other_name.empty() ? place.name : placed.other_name; }
+
+  Place place;
+  PlacedName placed;
+};
+
 // For one fiber.
 class Inspector {
  public:
   Inspector(Context& context, Step& step) : context_(context), step_(step) {}
 
-  // Before the names of one directory. It gives up on one that has many more.
-  void expect(const Handle& directory, size_t names) {
-    constexpr size_t kFewNames = 3;
-    if (!context_.target.habits().listing_saves_lookups || names < kFewNames) return;
-    std::ignore = catchTrouble({}, [&] {
-      if (enter(directory)) directory_->list([left = 2 * names](ByteView) mutable { return --left > 0; });
-    });
+  // They are of one directory.
+  void inspectAll(std::span<const Name> names) {
+    const std::vector<FoundStatus> found = lookAtAll(names);
+    for (size_t i = 0; i < names.size(); ++i) {
+      const bool is_found = !found.empty() && names[i].placed.directory.id == names.front().placed.directory.id;
+      inspect(names[i], is_found ? &found[i] : nullptr);
+    }
   }
 
-  void inspect(const Place& place, const PlacedName& placed) {
+ private:
+  // Empty if they must be looked up one by one. A listing gives up on a directory that has many more.
+  std::vector<FoundStatus> lookAtAll(std::span<const Name> names) {
+    constexpr size_t kFewNames = 3;
+    std::vector<FoundStatus> found;
+    std::vector<ByteView> spellings(names.size());
+    std::ranges::transform(names, spellings.begin(), &Name::inTarget);
+    const Handle& directory = names.front().placed.directory;
+    std::ignore = catchTrouble({}, [&] {
+      if (!directory.id || !enter(directory)) return;
+      if (context_.target.habits().listing_saves_lookups && names.size() >= kFewNames)
+        directory_->list([left = 2 * names.size()](ByteView) mutable { return --left > 0; });
+      found = directory_->statusesOf(spellings);
+    });
+    return found;
+  }
+
+  void inspect(const Name& name, const FoundStatus* found) {
+    const auto& [place, placed] = name;
     std::optional<RestoreRemark> finding;
     const auto look = [&] {
       int error = 0;
       try {
-        finding = examine(place, placed);
-        if (!finding) finding = examineLinks(place, placed);
+        if (!isAsItWas(name, found)) finding = examine(name);
+        if (!finding) finding = examineLinks(name);
       } catch (const TargetError& failure) {
         error = failure.error;
       }
@@ -79,22 +104,21 @@ class Inspector {
     if (finding && !isRemarkedAsLacking(context_.table(kRemarks), place)) remark(step_, *finding);
   }
 
- private:
-  std::optional<RestoreRemark> examine(const Place& place, const PlacedName& placed) {
-    if (isAsItWas(place, placed)) return std::nullopt;
-    const std::unique_ptr<TargetObject> object = find(place, placed);
-    if (!object) return RestoreRemark{RestoreRemark::kFailed, place, "it has been moved or removed since"};
-    const std::vector<std::string> changes = changesIn(context_, *object, placed, step_);
+  std::optional<RestoreRemark> examine(const Name& name) {
+    const std::unique_ptr<TargetObject> object = find(name);
+    if (!object) return RestoreRemark{RestoreRemark::kFailed, name.place, "it has been moved or removed since"};
+    const std::vector<std::string> changes = changesIn(context_, *object, name.placed, step_);
     if (changes.empty()) return std::nullopt;
-    return changedSince(place, listOf(changes));
+    return changedSince(name.place, listOf(changes));
   }
 
   // The stages before have linked and separated only the names that this wave restores.
-  std::optional<RestoreRemark> examineLinks(const Place& place, const PlacedName& placed) {
-    if (!placed.has_links || !seesOnlySomeNames(context_.parameters) || nameOf(place, placed) != place.name ||
+  std::optional<RestoreRemark> examineLinks(const Name& name) {
+    const auto& [place, placed] = name;
+    if (!placed.has_links || !seesOnlySomeNames(context_.parameters) || name.inTarget() != place.name ||
         context_.table(kRemarks).get(remarkKey(RestoreRemark::kInexact, place)))
       return std::nullopt;
-    const std::unique_ptr<TargetObject> file = find(place, placed);
+    const std::unique_ptr<TargetObject> file = find(name);
     std::optional<std::string> difference;
     if (file && catchTrouble({}, [&] { difference = differenceInLinks(context_, placed.id, *file); })) {
       const bool has_all = file->status().links == context_.snapshot.requireRecord(placed.id).attributes.links;
@@ -103,20 +127,20 @@ class Inspector {
     return difference ? std::optional(RestoreRemark{RestoreRemark::kInexact, place, *difference}) : std::nullopt;
   }
 
-  static const Bytes& nameOf(const Place& place, const PlacedName& placed) {
-    return placed.other_name.empty() ? place.name : placed.other_name;
-  }
-
-  // Nearly every file is, which one call shows.
-  bool isAsItWas(const Place& place, const PlacedName& placed) {
+  // Nearly every name is, which one call shows of a file.
+  bool isAsItWas(const Name& name, const FoundStatus* found) {
+    const PlacedName& placed = name.placed;
+    if (found != nullptr)
+      return Sighting::of(found->status) == placed.seen && (!placed.target_id || found->id == placed.target_id);
     if (placed.kind != PlacedName::kFile || !enter(placed.directory)) return false;
-    const std::optional<Attributes> status = directory_->statusOf(nameOf(place, placed));
+    const std::optional<Attributes> status = directory_->statusOf(name.inTarget());
     return status && Sighting::of(*status) == placed.seen;
   }
 
-  std::unique_ptr<TargetObject> find(const Place& place, const PlacedName& placed) {
-    if (!placed.directory.id) return context_.target.open(context_.target.root(), FileType::kDirectory);
-    return enter(placed.directory) ? directory_->lookUp(nameOf(place, placed)) : nullptr;
+  std::unique_ptr<TargetObject> find(const Name& name) {
+    const Handle& directory = name.placed.directory;
+    if (!directory.id) return context_.target.open(context_.target.root(), FileType::kDirectory);
+    return enter(directory) ? directory_->lookUp(name.inTarget()) : nullptr;
   }
 
   bool enter(const Handle& directory) {
@@ -140,9 +164,10 @@ void inspectRows(Context& context, std::span<const Batch::Entry> rows, Step& ste
     runs.back() = {runs.back().data(), runs.back().size() + 1};
   }
   parallelFor(runs.size(), context.callsAtOnce(), [&](size_t i) {
-    Inspector inspector(context, step);
-    inspector.expect(decode<PlacedName>(runs[i].front().value).directory, runs[i].size());
-    for (const Batch::Entry& row : runs[i]) inspector.inspect(parseNameKey(row.key), decode<PlacedName>(row.value));
+    std::vector<Name> names;
+    names.reserve(runs[i].size());
+    for (const Batch::Entry& row : runs[i]) names.push_back({parseNameKey(row.key), decode<PlacedName>(row.value)});
+    Inspector(context, step).inspectAll(names);
   });
 }
 

@@ -107,7 +107,12 @@ std::map<Bytes, Staging::Temporary> Staging::temporaries(Area area, std::vector<
     std::ranges::move(claimedIn(*home), std::back_inserter(directories));
     add_all(home.get());
     for (const Bytes& name : namesIn(home.get())) {
-      if (name != kClaims) asFarAsItGoes([&] { add_all(home->lookUp(name).get()); });
+      asFarAsItGoes([&] {
+        const std::unique_ptr<TargetObject> process = name != kClaims ? home->lookUp(name) : nullptr;
+        // Up to release 0.6.0 the files lay directly in it.
+        add_all(process.get());
+        for (const Bytes& slot : namesIn(process.get())) asFarAsItGoes([&] { add_all(process->lookUp(slot).get()); });
+      });
     }
   });
   std::set<ObjectId> seen;

@@ -290,7 +290,7 @@ void planFiles(Context& context, const RangeTask& task, Step& step) {
         if (wasSavedApart(context, work.id, record)) {
           remark(step, {RestoreRemark::kInexact, work.place, "link (the source's names were saved as separate files)"});
         }
-        step.put(kWork, workKey(work, record.content), encode(work));
+        step.put(kWork, workKey(work, record), encode(work));
         picked = idKey(work.id) + nameKey(work.place.parent, work.place.name);
       }
       for (const auto& [key, value] : group.rows) {
@@ -315,7 +315,7 @@ void separateFiles(Context& context, const RangeTask& task, Step& step) {
         } else if (mayReplace(ruleIn(work.directory, context.parameters), record.attributes, record.attributes)) {
           replaceLater(work, record, file.seen, step);
         } else if (const std::optional<FileWork> beside = keepOrGoBeside(context, work, "link", step)) {
-          step.put(kWork, workKey(*beside, record.content), encode(*beside));
+          step.put(kWork, workKey(*beside, record), encode(*beside));
         }
         group.continued = true;
       }

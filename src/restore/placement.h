@@ -127,7 +127,8 @@ std::optional<FileWork> keepOrGoBeside(Context& context, const FileWork& work, s
 // From a row of kWanted or kLinks.
 FileWork workOf(const Context& context, const Batch::Entry& row, Bytes record = {});
 // The key of kWork. Files of one block are neighbours, so that it is read once, and within it those of one directory.
-Bytes workKey(const FileWork& work, const ContentRef& content);
+// Then come those of one data server, since a staging directory needs a new default for each other layout.
+Bytes workKey(const FileWork& work, const ObjectRecord& record);
 // For a large file that a quota has refused while others were staged too.
 void awaitOwnRound(FileWork work, const ObjectRecord& record, Step& step);
 // Has the next files stage replace what holds the name, unless that changes meanwhile.

@@ -14,7 +14,7 @@ enum ScratchTable : TableId {
   kChosen,                          // parent, name          -> ChosenName
   kLevel,                           // id                    -> DirectoryTask
   kWanted,                          // id, parent, name      -> TargetDirectory
-  kWork,                            // block, parent, id     -> FileWork
+  kWork,                            // workKey()             -> FileWork
   kLarge,                           // id                    -> LargeFile
   kSpoiled,                         // id                    -> RestoreRemark: filling it failed
   kMismatched,                      // id                    -> Match: comparing it showed a difference
@@ -32,12 +32,13 @@ enum ScratchTable : TableId {
   kPlaced,                          // parent, name          -> PlacedName
   kEarlierPlaced,                   // those of the pass before
   kWaitingRoot,                     // as kClosed: the root, while it holds the record
-  kVeiled,                          // id                    -> MadeDirectory that lies right in the veil
+  kVeiled,                          // id                    -> MadeDirectory that is the top of a tree in the veil
   kAwaited,                         // stamp, bundle         -> Store::Entry of one that is offline
   kWaiting,                         // as that, and a rank    -> Task
   kCensus,                          // CensusEntry
   kCensusHasNoRoom,                 // any row says so
   kUnwrittenCensus,                 // as kCensus, if the target has no room for it
+  kEmptied,                         // height, path          -> an extra directory (extras.h)
 };
 
 enum class TaskKind : uint8_t {
@@ -49,6 +50,7 @@ enum class TaskKind : uint8_t {
   kList,             // ListTask
   kPlan,             // RangeTask
   kMakeFiles,        // RangeTask
+  kMakeFilesOfHuge,  // RangeTask
   kFill,             // PartTask
   kCompare,          // PartTask
   kPublish,          // RangeTask
@@ -67,13 +69,17 @@ enum class TaskKind : uint8_t {
   kUnveil,  // RangeTask
   kTakeUp,  // KeyRange of kWaiting
   kNothing,
-  kSurvey,       // ListTask
-  kCountRoot,    // DirectoryTask
-  kCount,        // as kMakeDirectories
-  kCountRest,    // CountTask
-  kCountLevel,   // RangeTask
-  kCountNames,   // ListTask
-  kWriteCensus,  // PagesTask
+  kSurvey,         // ListTask
+  kCountRoot,      // DirectoryTask
+  kCount,          // as kMakeDirectories
+  kCountRest,      // CountTask
+  kCountLevel,     // RangeTask
+  kCountNames,     // ListTask
+  kWriteCensus,    // PagesTask
+  kCountExtras,    // ExtrasTask
+  kFindExtras,     // RangeTask
+  kDelete,         // ExtrasTask
+  kDeleteEmptied,  // RangeTask
 };
 
 // Without its record, the same command is a new restore, and would overwrite what users have done since. The root can
@@ -107,6 +113,13 @@ constexpr std::string_view kRemoved = "removed";
 constexpr uint32_t kWidth = 256;
 constexpr uint32_t kBatchWeight = kWidth / 4;
 constexpr uint32_t kPartWeight = kWidth / 8;
+
+// The files of huge directories (Target::Habits) have keys of kWork below this one. Their tasks run first, and each
+// hands its remainder to one more. A few calls keep a machine's turn in the directory busy, so most stay free for other
+// work.
+constexpr ByteView kFirstUsualWork = "1";
+constexpr uint32_t kChainWeight = kWidth / 32;
+constexpr size_t kChainRows = 16384;
 
 // A running task cannot be stolen, so on a slow target larger batches leave walkers idle.
 constexpr size_t kBatchRows = 1024;
@@ -257,6 +270,7 @@ struct PartTask {
   }
 };
 
+uint32_t weightOf(TaskKind kind);
 // Rows whose first `group_bytes` are equal stay together.
 Partitioning batchesOf(TaskKind kind, size_t group_bytes = 0, size_t most_parts = kFanOut);
 

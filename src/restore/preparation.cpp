@@ -82,9 +82,9 @@ Time awaitTick(Staging& staging, const Clocks& clocks) {
 // Likewise where nothing can be made to read the target's clock, which is then taken to be this machine's.
 void outwaitTick(const Attributes& root) { sleepFor(root.ctime.nanoseconds == 0 ? 1010ms : 10ms); }
 
-// What is veiled is of no use before all of it is there, so not if the restore comes in parts, or mends a tree in use.
+// What is veiled is of no use before all of it is there, so not if the restore mends a tree in use, or will not fit.
 bool shouldVeil(Target& target, const RestoreParameters& parameters, bool first_attempt) {
-  if (!target.habits().veils || !parameters.wishes.order.empty() || parameters.wishes.only_file) return false;
+  if (!target.habits().veils || parameters.wishes.only_file) return false;
   if (parameters.overwrite != Overwrite::kNever && !isOwn(parameters.root.origin)) return false;
   return !first_attempt || !tooLittleRoom(target, parameters);
 }

@@ -17,7 +17,7 @@ Bytes RestoreWishes::fingerprint() const {
   constexpr size_t kFields = 7;
   return encode(kFields) + encode(top) + encode(only_file) + encode(excludes) + encode(suffix) + encode(users.ids) +
          encode(groups.ids) + encode(order) +
-         (projects.empty() && !with_lost ? "" : encode(projects) + encode(with_lost));
+         (projects.empty() && !with_lost ? "" : encode(projects) + encode(with_lost)) + (deletes ? "deletes" : "");
 }
 
 RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, const std::vector<Bytes>& spared) {
@@ -61,6 +61,11 @@ Scope::Scope(const RestoreWishes& wishes, const RestorePlaces& places, bool layo
     handed_over_.insert(nameKey(place.parent, place.name));
     passed_.insert(above.begin(), above.end());
   }
+  for (size_t i = 0; i < places.order.size(); ++i) {
+    size_t slash = 0;
+    for (const ObjectId above : places.order[i].above)
+      ways_.emplace(above, wishes.order[i].substr(0, slash = wishes.order[i].find('/', slash + 1)));
+  }
   for (const Place& place : places.spared) spared_.insert(nameKey(place.parent, place.name));
 }
 
@@ -69,6 +74,11 @@ Attributes Scope::wanted(Attributes saved) const {
   if (!layouts_) dropLayout(saved);
   applyIdMaps(wishes_.users, wishes_.groups, saved);
   return saved;
+}
+
+const Bytes* Scope::wayTo(ObjectId directory) const {
+  const auto found = ways_.find(directory);
+  return found == ways_.end() ? nullptr : &found->second;
 }
 
 Bytes Scope::otherName(const Place& place) const {

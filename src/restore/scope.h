@@ -25,6 +25,7 @@ struct RestoreWishes {
   std::vector<Bytes> order;     // each of these is finished before the next is begun, and then the rest
   std::vector<Bytes> projects;  // the paths of those that were asked for
   bool with_lost = false;       // `~lost` is a part of the tree
+  bool deletes = false;         // what the snapshot lacks is removed (restore/extras.h)
 
   // Part of the restore's name. Receipts are filed under that, so it must stay the same in every release.
   Bytes fingerprint() const;
@@ -76,6 +77,8 @@ class Scope {
   bool spares(ByteView key) const { return spared_.contains(key); }
   // Whether an earlier wave has passed through the directory.
   bool wasPassed(ObjectId directory) const { return passed_.contains(directory); }
+  // From the top, for that and for the directories above a listed path of any wave. Otherwise null.
+  const Bytes* wayTo(ObjectId directory) const;
   // Whether a file may have names in the target that this wave does not restore.
   bool mayOmitNames() const { return !excludes_.empty() || !wishes_.order.empty() || !wishes_.top.empty(); }
 
@@ -88,6 +91,7 @@ class Scope {
   std::set<Bytes, std::less<>> handed_over_;
   std::set<Bytes, std::less<>> spared_;
   std::set<ObjectId> passed_;
+  std::map<ObjectId, Bytes> ways_{{top_, {}}};
 };
 
 }  // namespace restoring

@@ -16,7 +16,7 @@ namespace sheaf::restoring {
 namespace {
 
 constexpr size_t kRemovedAtOnce = 1024;
-// An area, a process's subdirectory, and a file. What lies deeper is moved up first.
+// An area, a process's subdirectory, and what that holds. What lies deeper is moved up first.
 constexpr int kMaxDepth = 3;
 // A late process can only put things in as fast as they are taken out.
 constexpr int kMaxRounds = 1'000'000;
@@ -42,8 +42,6 @@ struct NotePath {
 };
 
 Bytes veilSuffix(ByteView tree) { return fmt::format("-veil-{}", tree); }
-
-bool isGone(int error) { return error == ENOENT || error == ESTALE; }
 
 // Whoever can write to the parent could have put a directory of their own there, to swap files in it.
 std::unique_ptr<TargetObject> requireOwn(std::unique_ptr<TargetObject> directory) {
@@ -157,7 +155,8 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   const Time mtime = root->status().mtime;
   std::unique_ptr<TargetObject> top;
   try {
-    top = makePrivate(*root, top_name_);
+    // Every file needs its server, as it does the root's.
+    top = makePrivate(*root, top_name_, root->layoutOfTwin());
   } catch (const TargetError& failure) {
     if (failure.error != EACCES && failure.error != EROFS) throw;
     return std::nullopt;
@@ -310,16 +309,27 @@ Time Staging::readClockIn(TargetObject& directory, const Clocks& clocks) {
   return timeOfProbe(*makePrivate(directory, localName(Area::kLinks)), freshName(), clocks);
 }
 
-Handle Staging::makeVeil(ByteView tree) { return makePrivate(top(), attempt_ + veilSuffix(tree))->handle(); }
+// On the root's servers, so that no move out of it goes from one to another.
+Handle Staging::makeVeil(ByteView tree) {
+  makePrivate(top(), attempt_ + veilSuffix(tree), openRoot()->layoutOfTwin());
+  return openVeil(tree)->handle();
+}
 
-std::unique_ptr<TargetObject> Staging::openVeil(ByteView tree) {
-  return requireOwn(top().lookUp(attempt_ + veilSuffix(tree)));
+std::unique_ptr<TargetObject> Staging::openVeil(ByteView tree, ByteView way) {
+  std::unique_ptr<TargetObject> veil = requireOwn(top().lookUp(attempt_ + veilSuffix(tree)));
+  for (const ByteView name : splitPath(way)) {
+    std::unique_ptr<TargetObject> next = veil->lookUp(name);
+    veil = next ? requireOwn(std::move(next)) : makePrivate(*veil, name);
+  }
+  return veil;
 }
 
 void Staging::removeOtherAttempts(ByteView tree) {
   if (attempt_.empty()) return;
   const auto is_others = [&](ByteView name) { return !name.starts_with(attempt_) && !name.starts_with(kNotes); };
   const Bytes suffix = veilSuffix(tree);
+  // That fences their walkers out of the veil.
+  removeAreasOfOtherAttempts();
   unlessGone([&] {
     std::vector<Bytes> veils;
     top().list([&](ByteView name) {
@@ -329,7 +339,6 @@ void Staging::removeOtherAttempts(ByteView tree) {
     // Only an empty directory can be replaced.
     for (const Bytes& veil : veils) top().move(veil, top(), attempt_ + suffix, TargetObject::IfTaken::kReplace);
   });
-  removeAreasOfOtherAttempts();
   removeAreas(is_others);
 }
 
@@ -353,15 +362,25 @@ void Staging::removeAreasOfOtherAttempts() {
   });
 }
 
-std::unique_ptr<TargetObject> Staging::createVeiled(const Handle& directory, ByteView name, uint32_t mode) {
-  // A network client may still know the way there.
-  requireLatelyUncleared({});
-  return top().createBelow(directory, name, mode);
+ObjectId Staging::fence(Area area) {
+  if (target_.habits().checks_fences && !attempt_.empty()) return opened(area).directory->handle().id;
+  requireLatelyUncleared(area);
+  return {};
+}
+
+std::unique_ptr<TargetObject> Staging::createVeiled(Area area, const Attributes& attributes, Destination destination) {
+  // The path alone would do, but an NFS client may still know the way there.
+  destination.fence = fence(area);
+  return top().createBelow(attributes, destination);
+}
+
+void Staging::removeVeiled(Area area, const Handle& directory, ByteView name) {
+  unlessGone([&] { top().removeBelow(fence(area), directory, name); });
 }
 
 void Staging::discardVeiled(TargetObject& veil, ByteView name, const std::function<void(TargetObject&)>& rescue) {
-  // Under its own name, another run of this task could move it to the root meanwhile.
-  const Bytes doomed = fmt::format("{}-doomed-{}", attempt_, NotePath(name).name);
+  // Under its own name, another run of this task could move it out meanwhile.
+  const Bytes doomed = fmt::format("{}-doomed-{}", attempt_, NotePath(encode(veil.handle().id).append(name)).name);
   veil.move(name, top(), doomed, TargetObject::IfTaken::kFail);
   // An earlier run may have got as far.
   std::unique_ptr<TargetObject> tree = top().lookUp(doomed);
@@ -404,12 +423,26 @@ void Staging::requireLatelyUncleared(Area area) {
   believed_until_[area] = asked + kLookLasts;
 }
 
-Staging::Slot Staging::take(Area area, const Destination& destination, Tenure tenure, ObjectId filled) {
+Staging::OpenArea& Staging::opened(Area area) {
   OpenArea& open = open_[area];
   if (!open.directory) {
     const Budget::Lease permit = opening_.take();
     if (!open.directory) open.directory = requireOwn(find(area));
   }
+  return open;
+}
+
+// Names are added to one directory and removed from it in turn, and a large run needs tens of thousands of slots.
+TargetObject& Staging::homeIn(OpenArea& area) {
+  if (!area.home) {
+    const Budget::Lease permit = opening_.take();
+    if (!area.home) area.home = makePrivate(*area.directory, freshName());
+  }
+  return *area.home;
+}
+
+Staging::Slot Staging::take(Area area, const Destination& destination, Tenure tenure, ObjectId filled) {
+  OpenArea& open = opened(area);
   if (target_.habits().shared_directory_stripes > 0) {
     return {open.directory, open.directory->prefixNear(destination) + freshName(filled), nullptr};
   }
@@ -421,7 +454,7 @@ Staging::Slot Staging::take(Area area, const Destination& destination, Tenure te
     own = std::move(idle.back());
     idle.pop_back();
   }
-  if (!own) own = makePrivate(*open.directory, freshName(), layout);
+  if (!own) own = makePrivate(homeIn(open), freshName(), layout);
   // In a striped directory the name picks the server.
   const bool keeps_name = layout.directory_stripes > 0 && tenure == Tenure::kThisCall &&
                           !LimboName::mayBeOne(destination.name) && !own->lookUp(destination.name);

@@ -10,7 +10,8 @@
 // it, stages locally, in a subdirectory that counts only while the area of the same use stands.
 //
 // A new directory of the root is built in the veil, a private directory beside the areas, where files can have their
-// names from the start. It is moved to the root once all of them are durable (journal/veiled-trees.md).
+// names from the start. It is moved to the root once all of them are durable (journal/veiled-trees.md). A restore in
+// order does the same below the directories that lead to its paths. Each of those has a stand-in in the veil.
 
 #include <map>
 
@@ -59,6 +60,7 @@ struct Area {
   auto operator<=>(const Area&) const = default;
 };
 
+inline bool isGone(int error) { return error == ENOENT || error == ESTALE; }
 // Runs `call`. False if what it works on has been removed, as another process may do at any time.
 bool unlessGone(const std::function<void()>& call);
 
@@ -96,21 +98,23 @@ class Staging {
   // Once make() has succeeded.
   // `tree` names the snapshot and its edition.
   Handle makeVeil(ByteView tree);
-  // By its name, since another attempt's may have taken its place.
-  std::unique_ptr<TargetObject> openVeil(ByteView tree);
+  // By its name, since another attempt's may have taken its place. With `way`, the stand-in for that directory.
+  std::unique_ptr<TargetObject> openVeil(ByteView tree, ByteView way = {});
   // It first takes over what one of them has built of that tree in its veil, unless `tree` is empty.
   void removeOtherAttempts(ByteView tree);
   // Only their temporary files, for a target that has no room to begin another.
   void removeAreasOfOtherAttempts();
   // As TargetObject::createBelow() and removeBelow(), for a directory in the veil.
-  std::unique_ptr<TargetObject> createVeiled(const Handle& directory, ByteView name, uint32_t mode);
-  void removeVeiled(const Handle& directory, ByteView name) { top().removeBelow(directory, name); }
-  // Removes a whole tree that cannot be moved to the root, once `rescue` has had it to itself.
+  std::unique_ptr<TargetObject> createVeiled(Area area, const Attributes& attributes, Destination destination);
+  void removeVeiled(Area area, const Handle& directory, ByteView name);
+  // Removes a whole tree that cannot be moved out, once `rescue` has had it to itself.
   void discardVeiled(TargetObject& veil, ByteView name, const std::function<void(TargetObject&)>& rescue);
   bool isCleared(Area area);
   void requireUncleared(Area area) { requireSuccess(isCleared(area) ? ENOENT : 0); }
   // The same, but a look that has only just been made is not repeated.
   void requireLatelyUncleared(Area area);
+  // For Destination::fence. Where the target checks none, this is requireLatelyUncleared().
+  ObjectId fence(Area area);
   void clear(Area area);
   // Leaves nothing of this attempt in the root.
   void clearAll();
@@ -160,7 +164,8 @@ class Staging {
  private:
   struct OpenArea {
     std::shared_ptr<TargetObject> directory;
-    std::map<Bytes, std::vector<std::shared_ptr<TargetObject>>> idle;  // subdirectories of this process, by layout
+    std::unique_ptr<TargetObject> home;                                // of this process
+    std::map<Bytes, std::vector<std::shared_ptr<TargetObject>>> idle;  // subdirectories of that, by layout
   };
 
   Bytes nameOf(Area area) const;
@@ -177,6 +182,8 @@ class Staging {
   std::unique_ptr<TargetObject> openRoot();
   TargetObject& top();
   std::unique_ptr<TargetObject> find(Area area);
+  OpenArea& opened(Area area);
+  TargetObject& homeIn(OpenArea& area);
   std::unique_ptr<TargetObject> findNotes();
   struct Removal {
     bool has_limbo = false;             // (limbo.h) Elsewhere such a name is a user's.

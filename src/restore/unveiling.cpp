@@ -1,4 +1,4 @@
-// Moving the new directories of the root out of the veil. Each stage before has ended with a sync, so no name comes to
+// Moving the new trees out of the veil. Each stage before has ended with a sync, so no name comes to
 // lead to contents that a loss of power could take.
 
 #include "restore/entering.h"
@@ -52,7 +52,7 @@ void merge(Context& context, TargetObject& made, TargetObject& parent, const Pla
   }
 }
 
-// False if it is not in the root afterwards.
+// False if it is not in its place afterwards.
 bool unveil(Context& context, const MadeDirectory& veiled) {
   const DirectoryTask& directory = veiled.directory;
   const Bytes& name = directory.place.name;
@@ -60,12 +60,15 @@ bool unveil(Context& context, const MadeDirectory& veiled) {
     const std::unique_ptr<TargetObject> found = parent.lookUp(name);
     return found && found->handle().id == directory.target.handle.id;
   };
-  const std::unique_ptr<TargetObject> root = openObject(context.target, context.target.root(), FileType::kDirectory);
-  const std::unique_ptr<TargetObject> veil = context.staging.openVeil(treeInVeil(context.parameters));
-  if (is_in(*veil) && veil->move(name, *root, name, TargetObject::IfTaken::kFail) == 0) return true;
-  if (is_in(*root)) return true;
+  // Its users may have moved one that has been handed over.
+  std::unique_ptr<TargetObject> parent = context.target.open(veiled.parent, FileType::kDirectory);
+  if (parent && directory.depth > 1 && !context.target.leadsTo(*parent)) parent.reset();
+  const std::unique_ptr<TargetObject> veil = context.openVeilFor(directory.place.parent);
+  if (parent && is_in(*veil) && veil->move(name, *parent, name, TargetObject::IfTaken::kFail) == 0) return true;
+  if (parent && is_in(*parent)) return true;
   context.staging.discardVeiled(*veil, name, [&](TargetObject& made) {
-    if (made.handle().id == directory.target.handle.id) merge(context, made, *root, directory.place, veiled.way, 1);
+    if (parent && made.handle().id == directory.target.handle.id)
+      merge(context, made, *parent, directory.place, veiled.way, 1);
   });
   return false;
 }

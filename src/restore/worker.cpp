@@ -14,6 +14,7 @@ namespace {
 class RestoreWorker final : public Worker {
  public:
   explicit RestoreWorker(const WorkerSetting& setting) : context_{setting} {
+    context_.target.limitRetries();
     if (hasRows(setting.tables, kUnwrittenCensus))
       context_.originals.census().keepElsewhere(
           [this](ByteView key) { return context_.table(kUnwrittenCensus).get(key); });
@@ -73,6 +74,14 @@ class RestoreWorker final : public Worker {
         return countNames(context_, decode<ListTask>(task.state), step);
       case TaskKind::kWriteCensus:
         return writeCensus(context_, decode<PagesTask>(task.state), step);
+      case TaskKind::kCountExtras:
+        return countExtras(context_, decode<ExtrasTask>(task.state), step);
+      case TaskKind::kFindExtras:
+        return findExtras(context_, range(), step);
+      case TaskKind::kDelete:
+        return deleteExtras(context_, decode<ExtrasTask>(task.state), step);
+      case TaskKind::kDeleteEmptied:
+        return deleteEmptied(context_, range(), step);
       case TaskKind::kMakeLevel:
         return makeLevel(context_, range(), step);
       case TaskKind::kMakeDirectories:
@@ -84,7 +93,8 @@ class RestoreWorker final : public Worker {
       case TaskKind::kPlan:
         return planFiles(context_, range(), step);
       case TaskKind::kMakeFiles:
-        return besideSyncs([&] { makeFiles(context_, range(), step); });
+      case TaskKind::kMakeFilesOfHuge:
+        return besideSyncs([&] { makeFiles(context_, kind, range(), step); });
       case TaskKind::kTakeTurns:
         return takeTurns(context_, decode<TurnTask>(task.state), step);
       case TaskKind::kFill:
@@ -136,7 +146,7 @@ class RestoreWorker final : public Worker {
   void besideSyncs(absl::FunctionRef<void()> work) {
     ++making_files_;
     const absl::Cleanup done = [this] { --making_files_; };
-    const bool would_idle = context_.moment.veils && !context_.target.habits().flushes_on_close;
+    const bool would_idle = context_.moment.veils && context_.target.habits().holds_writes_back;
     if (would_idle && syncing_.size() == 0) syncing_.spawn([this] { syncAllAlong(); });
     work();
   }
@@ -203,11 +213,13 @@ Budget::Lease Context::admit(uint64_t bytes, Step& step) {
   return content_bytes.take(bytes);
 }
 
+uint32_t weightOf(TaskKind kind) { return kind == TaskKind::kMakeFilesOfHuge ? kChainWeight : kBatchWeight; }
+
 Partitioning batchesOf(TaskKind kind, size_t group_bytes, size_t most_parts) {
   return {.kind = kind,
           .rows = kBatchRows / 2,
           .group_bytes = group_bytes,
-          .weight = kBatchWeight,
+          .weight = weightOf(kind),
           .most_parts = most_parts,
           .state = [](const KeyRange& part) { return encode(RangeTask{part}); }};
 }
@@ -228,7 +240,7 @@ Batch readBatch(TableReader& table, const KeyRange& range) {
 }
 
 void spawnRest(Step& step, TaskKind kind, const KeyRange& rest, bool continued) {
-  step.spawn(makeTask(kind, RangeTask{rest, /*divided=*/true, continued}, kBatchWeight));
+  step.spawn(makeTask(kind, RangeTask{rest, /*divided=*/true, continued}, weightOf(kind)));
 }
 
 std::vector<Batch::Entry> takeBatch(TableReader& table, TaskKind kind, const RangeTask& task, Step& step) {
@@ -261,14 +273,28 @@ void takeGroups(TableReader& table, TaskKind kind, const RangeTask& task, Step& 
   if (batch.rest) spawnRest(step, kind, *batch.rest, groups.back().goes_on && groups.back().continued);
 }
 
+JoinCursor::JoinCursor(TableReader& table, std::span<const DirectoryTask> directories) : table_(table) {
+  for (const DirectoryTask& directory : directories) {
+    if (directory.id) planned_.push_back(idKey(directory.id));
+  }
+  if (!planned_.empty()) end_ = prefixRange(planned_.back()).to;
+  follows_plan_ = planned_.size() > 1;
+}
+
 std::optional<RestoreRemark> JoinCursor::at(const Bytes& key, const Place& place,
                                             const std::function<void(Cursor&)>& read) {
+  const auto follow_plan = [&] {
+    if (!cursor_) cursor_ = table_.scanKeys(std::move(planned_));
+    cursor_->seek(key);
+  };
+  // What it has met may lie in the way of a later key only.
+  if (follows_plan_ && catchTrouble({}, follow_plan)) forgetCursor();
   std::optional<RestoreRemark> damage = catchTrouble(place, [&] {
     if (!cursor_) cursor_ = table_.scan({key, end_});
     cursor_->seek(key);
     read(*cursor_);
   });
-  if (damage) cursor_.reset();
+  if (damage) forgetCursor();
   return damage;
 }
 
@@ -321,7 +347,7 @@ OpenDirectory& OpenDirectory::at(const TargetDirectory& directory) {
 
 Destination OpenDirectory::destination(ByteView name) const {
   const bool is_root = directory_.handle.id == context_.parameters.root.handle.id;
-  return {object_.get(), name, is_root || !isOwn(directory_.origin)};
+  return {.directory = object_.get(), .name = name, .may_have_defaults = is_root || !isOwn(directory_.origin)};
 }
 
 Staging::Slot OpenDirectory::stage(ByteView name, Staging::Tenure tenure, ObjectId filled) {

@@ -8,6 +8,7 @@
 #include "browse/gaps.h"
 #include "repository/contents.h"
 #include "restore/comparing.h"
+#include "restore/extras.h"
 #include "restore/originals.h"
 #include "restore/plan.h"
 
@@ -19,7 +20,7 @@ struct Moment {
 
   uint32_t wave = 0;
   uint32_t pass = 0;
-  bool veils = false;   // new directories of the root are in the veil
+  bool veils = false;   // new trees are in the veil
   bool awaits = false;  // a task that needs what is offline waits for it
 };
 
@@ -40,6 +41,8 @@ void insist(const RestoreParameters& parameters, std::string_view verb, const st
 // Target::requireAtLocation(), as such a call.
 void requireAtLocation(const RestoreParameters& parameters, Target& target);
 
+constexpr size_t kFewestFilesAtOnce = 32;
+
 struct Context : WorkerSetting {
   // A distant store needs many reads in flight. For a disk they would only be memory to fault in.
   size_t contentBytesInFlight() const { return repository.store().requestCostBytes() >= kMiB ? 48 * kMiB : 16 * kMiB; }
@@ -51,10 +54,12 @@ struct Context : WorkerSetting {
   SnapshotReader snapshot{catalog, manifest};
   ContentReader contents{repository.store(), repository.sealer()};
   Budget content_bytes{contentBytesInFlight()};
-  Budget room{kWidth};  // a share for each task that has small files staged
+  size_t most_files_at_once = kFewestFilesAtOnce;  // in one task
+  Budget room{kWidth};                             // a share for each task that has small files staged
   Staging staging = stagingOf(target, parameters);
   Originals originals{parameters, staging, unwritten_notes};
   Scope scope{parameters.wishes, parameters.places, parameters.target.layouts, moment.wave};
+  Extras extras{snapshot, parameters};
   std::map<const Step*, std::vector<Store::Entry>> awaited;  // by the tasks that are running
 
   TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
@@ -64,10 +69,20 @@ struct Context : WorkerSetting {
   ObjectRecord wanted(ByteView encoded) const;
   // All that is in it is this restore's own, and nobody sees it yet.
   bool isVeiled(const TargetDirectory& directory) const { return directory.veiled && moment.veils; }
+  // A file in it may be half written.
+  bool makesFilesIn(const TargetDirectory& directory) const {
+    return isVeiled(directory) && target.habits().makes_files_in_veil;
+  }
+  // The place in the veil for the new subdirectories of one that TargetDirectory::veils_below.
+  std::unique_ptr<TargetObject> openVeilFor(ObjectId saved) {
+    return staging.openVeil(treeInVeil(parameters), *scope.wayTo(saved));
+  }
   // The rule for a name that `found` holds. Throws TargetError.
   Overwrite ruleFor(const TargetDirectory& directory, ByteView name, TargetObject& holder, const Attributes& found);
   // How many calls on the target one batch may have in flight.
-  size_t callsAtOnce() const { return std::max<size_t>(1, target.habits().width * kBatchWeight / kWidth); }
+  size_t callsAtOnce(uint32_t weight = kBatchWeight) const {
+    return std::max<size_t>(1, target.habits().width * weight / kWidth);
+  }
   // Waits until so many bytes may be read from the repository and held in memory.
   Budget::Lease admit(uint64_t bytes, Step& step);
   SavedFile saved(ObjectId id, const ObjectRecord& record, Step& step) {
@@ -162,12 +177,22 @@ std::unique_ptr<TargetObject> openDirectory(Context& context, const TargetDirect
 class JoinCursor {
  public:
   JoinCursor(TableReader& table, ObjectId last) : table_(table), end_(prefixRange(idKey(last)).to) {}
+  // For the rows of these directories, which are in id order. Near the top of a large tree they lie far apart, so it
+  // fetches them side by side.
+  JoinCursor(TableReader& table, std::span<const DirectoryTask> directories);
   // Runs `read` with the cursor at the first row from `key` on. As catchTrouble().
   std::optional<RestoreRemark> at(const Bytes& key, const Place& place, const std::function<void(Cursor&)>& read);
 
  private:
+  void forgetCursor() {
+    cursor_.reset();
+    follows_plan_ = false;
+  }
+
   TableReader& table_;
   Bytes end_;
+  std::vector<Bytes> planned_;  // until the cursor is opened
+  bool follows_plan_ = false;
   std::optional<Cursor> cursor_;
 };
 
@@ -193,6 +218,15 @@ void countDirectories(Context& context, const CountTask& task, Step& step);
 void countLevel(Context& context, const RangeTask& task, Step& step);
 void countNames(Context& context, const ListTask& task, Step& step);
 void writeCensus(Context& context, const PagesTask& task, Step& step);
+// Whether something may have been moved into the directory since the beginning, and not show that.
+bool mayHideMoves(Context& context, const TargetDirectory& directory, TargetObject& opened);
+
+// For those names of the directory, or else for all that the snapshot lacks.
+void spawnCountOfExtras(const DirectoryTask& directory, std::vector<Bytes> names, Step& step);
+void countExtras(Context& context, const ExtrasTask& task, Step& step);
+void findExtras(Context& context, const RangeTask& task, Step& step);
+void deleteExtras(Context& context, const ExtrasTask& task, Step& step);
+void deleteEmptied(Context& context, const RangeTask& task, Step& step);
 
 // Whether this command itself changes that saved directory's place, which holds its scratch.
 bool holdsOwnData(const Context& context, ObjectId directory);
@@ -219,7 +253,7 @@ void unveilDirectories(Context& context, const RangeTask& task, Step& step);
 
 void planFiles(Context& context, const RangeTask& task, Step& step);
 
-void makeFiles(Context& context, const RangeTask& task, Step& step);
+void makeFiles(Context& context, TaskKind kind, const RangeTask& task, Step& step);
 // Begins as many of the large files that replace others as there is room for.
 void takeTurns(Context& context, const TurnTask& task, Step& step);
 void fillPart(Context& context, const PartTask& task, Step& step);

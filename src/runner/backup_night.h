@@ -32,6 +32,12 @@ class NightObserver {
                          Trust trust) = 0;
 };
 
+// A source does not answer at an address from which no snapshot was made, and which may so be mistyped.
+class UnknownSource : public Error {
+ public:
+  explicit UnknownSource(const std::string& message) : Error(Fault::kUnavailable, message) {}
+};
+
 // Also notes the source's identity in the parameters.
 std::unique_ptr<Source> openSourceOf(BackupParameters& parameters);
 

@@ -20,7 +20,7 @@ OpenedRun openBackupRun(Caller& caller, Runner& runner, Source& source, BackupPa
   const auto prepare = [&](NewRun& run) {
     const std::optional<SnapshotInfo> head = parameters.full ? snapshotToBuildOn(caller.repository(), parameters)
                                                              : caller.repository().newestByLedger(parameters.name);
-    if (head) requireKinship(caller.repository(), source, parameters, *head);
+    if (head) requireSameSource(caller.repository(), source, parameters, *head);
     parameters.changes = fetchChangeList(changes, caller.repository(), parameters);
     parameters.open_files = fetchOpenFiles(changes, source, parameters);
     // Such a log lives as long as this process. A resumed run must find it gone, and not a new one in its place.

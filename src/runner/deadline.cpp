@@ -1,6 +1,6 @@
 #include "runner/deadline.h"
 
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 #include "backup/result.h"
 #include "base/location.h"
 #include "base/retry.h"
@@ -48,7 +48,7 @@ void requireViewAnswers(const Run& run) {
        view, kLongestLookup / 1s);
 }
 
-bool isClosing(Workspace& workspace, const Run& run) {
+bool isWindingDown(Workspace& workspace, const Run& run) {
   return windDownOf(surveyRun(workspace, run).counters) != WindDown::kNone;
 }
 
@@ -78,7 +78,7 @@ bool hasLostItsGround(Runner& runner, const Run& run) {
 
 bool isEnding(Workspace& workspace, const Run& run) {
   if (run.kind != kBackupKind || !run.legible()) return false;
-  return isSealing(workspace, run) || isClosing(workspace, run);
+  return isSealing(workspace, run) || isWindingDown(workspace, run);
 }
 
 void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
@@ -86,7 +86,7 @@ void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
   const std::optional<Run> run = openRunOf(workspace, wanted.name);
   if (!run) return;
   requireViewAnswers(*run);
-  if (isClosing(workspace, *run)) {
+  if (isWindingDown(workspace, *run)) {
     runner.close(hasItsSource(runner, *run) ? *run : withoutSource(*run));
     return;
   }

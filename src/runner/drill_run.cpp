@@ -25,7 +25,7 @@ void chooseLiveSource(Repository& repository, VerifyParameters& parameters) {
       fail(Fault::kFailed, "a copy asks no server that its origin has named");
     if (const Location place = parseLocation(info.location); place.isPath() && !lookUp(place))
       fail(Fault::kUnavailable, "it has not answered for {} s", kLongestLookup / 1s);
-    const bool same = openSource({info.location})->kinship(identity) == Kinship::kSame;
+    const bool same = openSource({info.location})->source_match(identity) == SourceMatch::kSame;
     parameters.by_times = !same && info.proof == Proof::kFrozen;
     if (same || parameters.by_times) {
       parameters.source = SourceOptions{info.location};

@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <filesystem>
+
 #include "backup/run/handover.h"
 #include "base/retry.h"
 #include "base/warnings.h"
@@ -38,6 +40,8 @@ std::string lastToken(Repository& repository, const std::string& source) {
 std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& repository,
                                           const BackupParameters& parameters) {
   if (origin.file.empty() && origin.command.empty()) return std::nullopt;
+  std::error_code unused;
+  origin.is_used_up = !origin.file.empty() && !std::filesystem::is_regular_file(origin.file, unused);
   ChangeList list;
   bool storing = false;  // the store's errors are no flaw of the list
   const auto consume = [&](const ReadSome& read) {
@@ -74,8 +78,11 @@ std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& 
 
 std::optional<OpenFiles> fetchOpenFiles(const ListOrigin& origin, Source& source, const BackupParameters& parameters) {
   ChangeLog* log = source.changeLog();
-  if (origin.open_files_command.empty() || log == nullptr || !log->persistent() || log->traits().logs_opens)
+  if (origin.open_files_command.empty()) return std::nullopt;
+  if (log == nullptr || !log->persistent() || log->traits().logs_opens) {
+    warnUser("--open-files-command is not run, since this backup reads no change log of Lustre");
     return std::nullopt;
+  }
   const std::vector<Bytes> targets = log->logs();
   SiteCommand command{"the command that lists open files",
                       origin.open_files_command,

@@ -13,6 +13,7 @@ struct ListOrigin {
   std::string file;
   std::string command;  // for the shell; it prints the list
   std::string open_files_command;
+  mutable bool is_used_up = false;  // the file is a pipe, and has been read
 };
 
 // Reads the list into the store. Whatever is wrong with it becomes its flaw.

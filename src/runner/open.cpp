@@ -115,6 +115,10 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     capBeforehand(workspace, request);
     run = openRun(workspace, request.name, request.kind, fresh.parameters, fresh.start, fresh.id);
     if (run->id != fresh.id) continue;
+    if (request.outlives_ledger) {
+      applyLimits(workspace, {*run}, request.limits);
+      if (request.set_deadline) request.set_deadline(*run);
+    }
     if (!secure(workspace, request, *run)) {
       run = findRun(workspace, request.name);
       continue;

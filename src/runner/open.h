@@ -47,6 +47,8 @@ struct RunRequest {
   // They hold from a new run's first moment. applyLimits() must still follow.
   LimitOptions limits;
   bool outlives_ledger = false;  // so it has a resume point by the time it is returned
+  // Called for a new run that outlives its ledger, so that its first point has the deadline.
+  std::function<void(const Run&)> set_deadline;
 };
 
 struct OpenedRun {

@@ -6,6 +6,7 @@
 #include "backup/run/parameters.h"
 #include "base/retry.h"
 #include "base/shared_memory.h"
+#include "base/trace.h"
 #include "base/warnings.h"
 #include "engine/frame.h"
 #include "engine/walker.h"
@@ -107,6 +108,7 @@ class ProcessHost : public Host {
 JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& host) {
   JobMessage last;
   try {
+    const Trace trace("job");
     Site site(launch.site);
     const WarningListener listener([&](const std::string& message) { host.warn(message); });
     // Backup machines may have credentials that cannot delete. A prune removes what they leave.
@@ -153,6 +155,7 @@ void runWalkerProcess() {
   Frame first;
   // A short run may end before all of its walkers have started.
   if (!tolerate(Fault::kUnavailable, [&] { first = FrameStream(*daemon).receive(); })) return;
+  const Trace trace("walker");
   Site site(decode<SiteAddress>(first.record));
   std::string warning;
   const WarningListener listener([&](const std::string& message) { warning = message; });

@@ -78,6 +78,7 @@ struct Runner::State {
   SiteAddress address;
   Site site;
   std::optional<Deadline::Window> window;  // of the run that it drives
+  std::string run_of_window;
   ScratchTables scratch{isDirectory(options.scratch) ? options.scratch : "", hostName()};
 };
 
@@ -98,7 +99,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   Estimator estimator;
   unsigned cores = caller.cores;
   Supervisor jobs(plan(cores, role == Role::kDrives), [&, show = caller.watchRun(run)](const Notice& notice) {
-    if (notice.kind == Notice::kProgress || (notice.kind == Notice::kCheckpoint && !notice.of_errands)) {
+    if (notice.kind == Notice::kProgress || (notice.kind == Notice::kCheckpoint && !notice.of_background_tasks)) {
       estimator.observe(notice.phase, notice.counters);
       takeCounts(seen, notice);
     }
@@ -137,8 +138,7 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
 
 // An earlier command's deadline binds no later one.
 void Runner::State::setDeadline(const Run& run, bool closes_at_once) {
-  window.reset();
-  if (!options.stop_at.empty()) {
+  if (!options.stop_at.empty() && std::exchange(run_of_window, run.id) != run.id) {
     const Time begin = wallClock();
     window = {begin, later(begin, timeUntil(options.stop_at)), options.winds_down};
   }
@@ -217,6 +217,7 @@ RunReport Runner::State::work(const Run& run, Role role) {
     if (last.failure) {
       report.failure = last.failure->message;
       const Fault fault = last.failure->fault;
+      report.met_fault = true;
       report.lacks_room = fault == Fault::kNoSpace;
       if (!isResumable(fault)) report.exit = Exit::kFailed;
       is_stuck = fault == Fault::kDamaged || fault == Fault::kNotFound;
@@ -267,7 +268,9 @@ Runner::~Runner() = default;
 OpenedRun Runner::open(const RunRequest& request) {
   // `join` leaves the tables of a run that it has ended.
   const std::optional<Run> last = findRun(workspace(), request.name);
-  OpenedRun opened = openOrResume(workspace(), notingVantage(request), state_->site.factory());
+  RunRequest whole = notingVantage(request);
+  whole.set_deadline = [this](const Run& run) { state_->setDeadline(run, /*closes_at_once=*/false); };
+  OpenedRun opened = openOrResume(workspace(), whole, state_->site.factory());
   state_->scratch.use(opened.run.id);
   if (last && last->id != opened.run.id) state_->scratch.discard(last->id);
   if (!opened.replaced.empty()) state_->scratch.discard(opened.replaced);

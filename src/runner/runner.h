@@ -29,6 +29,7 @@ struct RunReport {
   Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
   Costs costs;                  // of the whole run, if it finished
   bool lacks_room = false;      // that is why it did not
+  bool met_fault = false;       // likewise, of any kind, and no request to stop
 };
 
 // Holds a workspace, and drives runs in it.

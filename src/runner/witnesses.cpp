@@ -5,6 +5,7 @@
 #include <ctime>
 #include <deque>
 #include <filesystem>
+#include <future>
 #include <set>
 
 #include "posix/mounts.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr size_t kMostPathBytes = 64 * kKiB;
 // Each costs several requests, which a small backup would notice.
 constexpr size_t kMostListings = 32;
+constexpr size_t kListedAtOnce = 16;
 // Most directories have the files of one owner. So after that many in a row with no new id, only directories count.
 constexpr size_t kMostFilesInVain = 2;
 // Less than the patience of their caller, so that a slow server leaves a smaller sample, and not none.
@@ -45,6 +47,8 @@ std::optional<Witness> lookAt(int directory, const std::string& path) {
       /*is_young=*/status.st_ctim.tv_nsec == 0 && status.st_ctim.tv_sec >= std::time(nullptr) - kSkewSeconds};
 }
 
+bool isOpen(const Witness& seen) { return (seen.mode & S_IROTH) != 0; }
+
 bool mayRead(int directory, const std::string& path) {
   return ::faccessat(directory, path.c_str(), R_OK, AT_EACCESS) == 0;
 }
@@ -73,52 +77,79 @@ std::vector<Name> firstNamesIn(const posix::Node& node, size_t most) {
   return names;
 }
 
+// The users and groups that have a witness.
+class Owners {
+ public:
+  // Whether the entry has a new one.
+  bool add(const Witness& seen) {
+    const bool has_new_user = users_.emplace(seen.user, isOpen(seen)).second;
+    return groups_.insert(seen.group).second || has_new_user;
+  }
+
+ private:
+  std::set<std::pair<uint32_t, bool>> users_;
+  std::set<uint32_t> groups_;
+};
+
+struct Search {
+  std::filesystem::path root;
+  std::set<std::string> mount_points;
+  Stopwatch watch;
+};
+
+struct Survey {
+  size_t names = 0;
+  std::vector<std::pair<Bytes, Witness>> entries;  // the subdirectories, and the files with a new owner
+};
+
+Survey survey(const Search& search, const Bytes& place, size_t most_names, Owners owners) {
+  const posix::Node directory = openDirectory(place.empty() ? search.root : search.root / place);
+  const std::vector<Name> names = firstNamesIn(directory, most_names);
+  Survey found{.names = names.size()};
+  size_t files_in_vain = 0;
+  for (const auto& [name, may_be_directory] : names) {
+    if (search.watch.isOver() || (!may_be_directory && files_in_vain >= kMostFilesInVain)) continue;
+    Bytes path = posix::joinPath(place, name);
+    std::optional<Witness> seen;
+    if (!search.mount_points.contains(search.root / path)) seen = lookAt(directory.fd(), name);
+    const bool is_new = seen && !S_ISLNK(seen->mode) && owners.add(*seen);
+    if (!may_be_directory) files_in_vain = is_new ? 0 : files_in_vain + 1;
+    if (is_new) seen->readable = !isOpen(*seen) && mayRead(directory.fd(), name);
+    if (is_new || (seen && S_ISDIR(seen->mode))) found.entries.emplace_back(std::move(path), *seen);
+  }
+  return found;
+}
+
 }  // namespace
 
 Witnesses pickWitnesses(const std::string& top, size_t most_looks) {
   std::error_code error;
-  const std::filesystem::path root = std::filesystem::canonical(top, error);
-  if (error) return {};
-  std::set<std::string> mount_points;
-  for (posix::Mount& mount : posix::listMounts()) mount_points.insert(std::move(mount.point));
-  const Stopwatch watch;
-  Witnesses picked;
+  Search search{.root = std::filesystem::canonical(top, error)};
+  std::optional<Witness> root = error ? std::nullopt : lookAt(AT_FDCWD, search.root);
+  if (!root) return {};
+  root->readable = !isOpen(*root) && mayRead(AT_FDCWD, search.root);
+  for (posix::Mount& mount : posix::listMounts()) search.mount_points.insert(std::move(mount.point));
+  Witnesses picked{{"", *root}};
+  Owners owners;
+  owners.add(*root);
+  std::deque<Bytes> directories{""};
   size_t path_bytes = 0;
-  std::set<std::pair<uint32_t, bool>> users;
-  std::set<uint32_t> groups;
-  std::deque<Bytes> directories;
-  const auto pathOf = [&](const Bytes& place) -> std::string { return place.empty() ? root : root / place; };
-  // Whether it has become a witness.
-  const auto visit = [&](int directory, const Bytes& name, const Bytes& place) {
-    const std::string path = pathOf(place);
-    std::optional<Witness> seen =
-        place.empty() || !mount_points.contains(path) ? lookAt(directory, name) : std::nullopt;
-    if (!seen || S_ISLNK(seen->mode)) return false;
-    if (S_ISDIR(seen->mode)) directories.push_back(place);
-    const bool is_open = (seen->mode & S_IROTH) != 0;
-    const bool has_new_user = users.emplace(seen->user, is_open).second;
-    const bool has_new_group = groups.insert(seen->group).second;
-    if ((!has_new_user && !has_new_group) || path_bytes + place.size() > kMostPathBytes) return false;
-    path_bytes += place.size();
-    seen->readable = !is_open && mayRead(directory, name);
-    picked[place] = *seen;
-    return true;
-  };
-  visit(AT_FDCWD, root, "");
   size_t left = most_looks;
-  for (size_t listings = kMostListings; listings > 0 && !directories.empty() && !watch.isOver(); --listings) {
+  for (size_t listings = kMostListings; listings > 0 && !directories.empty() && !search.watch.isOver();) {
     // One huge directory must not hide those beside it.
     const size_t share = left / std::min(directories.size(), listings);
-    const Bytes place = std::move(directories.front());
-    directories.pop_front();
-    const posix::Node directory = openDirectory(pathOf(place));
-    const std::vector<Name> names = firstNamesIn(directory, share);
-    left -= names.size();
-    size_t files_in_vain = 0;
-    for (const auto& [name, may_be_directory] : names) {
-      if (watch.isOver() || (!may_be_directory && files_in_vain >= kMostFilesInVain)) continue;
-      const bool is_new = visit(directory.fd(), name, posix::joinPath(place, name));
-      if (!may_be_directory) files_in_vain = is_new ? 0 : files_in_vain + 1;
+    std::vector<std::future<Survey>> surveys;
+    for (; listings > 0 && !directories.empty() && surveys.size() < kListedAtOnce; --listings, directories.pop_front())
+      surveys.push_back(std::async(survey, std::cref(search), directories.front(), share, owners));
+    for (std::future<Survey>& each : surveys) {
+      const Survey found = each.get();
+      left -= found.names;
+      for (const auto& [place, seen] : found.entries) {
+        if (S_ISDIR(seen.mode)) directories.push_back(place);
+        if (!owners.add(seen) || path_bytes + place.size() > kMostPathBytes) continue;
+        path_bytes += place.size();
+        picked[place] = seen;
+      }
     }
   }
   return picked;

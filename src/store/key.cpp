@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "store/http/message.h"
+#include "store/layout.h"
 
 namespace sheaf {
 namespace {
@@ -39,5 +40,8 @@ void checkKey(std::string_view key) {
 void checkFolder(std::string_view folder) {
   if (!folder.empty() && !(folder.ends_with('/') && isKey(folder.substr(0, folder.size() - 1)))) refuse(folder);
 }
+
+// A restore's few keys with fixed names have a dash.
+bool isPassingState(std::string_view key) { return stored::kRunStates.has(key) && key.find('-') == std::string::npos; }
 
 }  // namespace sheaf

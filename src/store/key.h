@@ -15,4 +15,7 @@ bool isKey(std::string_view key);
 void checkKey(std::string_view key);
 void checkFolder(std::string_view folder);
 
+// A plan or a checkpoint. Its key is random, is never written again, and is read only by whoever is told of it.
+bool isPassingState(std::string_view key);
+
 }  // namespace sheaf

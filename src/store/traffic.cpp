@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/trace.h"
 #include "store/forwarding.h"
 
 namespace sheaf {
@@ -20,15 +21,18 @@ class CountingUpload final : public Upload {
 
   size_t alignment() const override { return inner_->alignment(); }
   void append(ByteView part) override {
+    const Traced traced(Activity::kStoreWrite);
     inner_->append(part);
     untaken.bytes_written += part.size();
   }
   size_t evenPartBytes() const override { return inner_->evenPartBytes(); }
   void putPart(size_t number, std::span<const ByteView> pieces) override {
+    const Traced traced(Activity::kStoreWrite);
     inner_->putPart(number, pieces);
     for (const ByteView piece : pieces) untaken.bytes_written += piece.size();
   }
   void commit() override {
+    const Traced traced(Activity::kStoreWrite);
     inner_->commit();
     ++untaken.writes;
   }
@@ -43,11 +47,13 @@ class CountingStore final : public ForwardingStore {
   explicit CountingStore(std::unique_ptr<Store> store) : ForwardingStore(*store), owned_(std::move(store)) {}
 
   void put(const std::string& key, ByteView bytes) override {
+    const Traced traced(Activity::kStoreWrite);
     inner_.put(key, bytes);
     ++untaken.writes;
     untaken.bytes_written += bytes.size();
   }
   bool putIfAbsent(const std::string& key, ByteView bytes) override {
+    const Traced traced(Activity::kStoreWrite);
     if (!inner_.putIfAbsent(key, bytes)) return false;
     ++untaken.writes;
     untaken.bytes_written += bytes.size();
@@ -59,26 +65,31 @@ class CountingStore final : public ForwardingStore {
 
   Bytes get(const std::string& key) override {
     ++untaken.reads;
+    const Traced traced(Activity::kStoreRead);
     return received(inner_.get(key));
   }
   std::optional<Bytes> getUnlessStuck(const std::string& key) override {
     ++untaken.reads;
+    const Traced traced(Activity::kStoreRead);
     std::optional<Bytes> bytes = inner_.getUnlessStuck(key);
     if (bytes) untaken.bytes_read += bytes->size();
     return bytes;
   }
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
     ++untaken.reads;
+    const Traced traced(Activity::kStoreRead);
     return received(inner_.getRange(key, offset, size));
   }
   Buffer getBulk(const std::string& key, uint64_t offset, uint64_t size) override {
     ++untaken.reads;
+    const Traced traced(Activity::kStoreRead);
     Buffer bytes = inner_.getBulk(key, offset, size);
     untaken.bytes_read += bytes.size();
     return bytes;
   }
   uint64_t size(const std::string& key) override {
     ++untaken.reads;
+    const Traced traced(Activity::kStoreRead);
     return inner_.size(key);
   }
   bool isOffline(const std::string& key) override {
@@ -88,15 +99,18 @@ class CountingStore final : public ForwardingStore {
 
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     ++untaken.listings;
+    const Traced traced(Activity::kStoreRead);
     inner_.list(folder, visit);
   }
   std::optional<std::string> listSome(const std::string& folder, const std::string& after, size_t most,
                                       const std::function<void(const Entry&)>& visit) override {
     ++untaken.listings;
+    const Traced traced(Activity::kStoreRead);
     return inner_.listSome(folder, after, most, visit);
   }
   void listThoroughly(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
     ++untaken.listings;
+    const Traced traced(Activity::kStoreRead);
     inner_.listThoroughly(folder, visit);
   }
 

@@ -12,8 +12,8 @@ class WriteBlocked : public Error {
   explicit WriteBlocked(const std::string& message) : Error(Fault::kUnavailable, message) {}
 };
 
-// The one request that a store has risked for a plan, a checkpoint, a resume point or a history has not clearly
-// succeeded. The store takes more care with the next.
+// The one request that a store has risked for a plan, a checkpoint, a resume point or a history is late, or has
+// not clearly succeeded. The store keeps these rare.
 class KeySpent : public WriteBlocked {
  public:
   using WriteBlocked::WriteBlocked;

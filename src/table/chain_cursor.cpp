@@ -1,6 +1,7 @@
 #include "table/chain_cursor.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace sheaf {
 namespace {
@@ -81,7 +82,9 @@ void ChainCursor::load() {
   if (segment->first_key > bound_) standBefore(segment->first_key, false);
   if (ended_) return;
   enterSegment(*segment);
-  block_ = index_ ? findBlock(bound_) : std::make_shared<const Block>(segment_->inlined);
+  block_ = segment_->object.empty() ? std::make_shared<const Block>(segment_->inlined)
+           : run_ != nullptr        ? findBlockInRun(bound_)
+                                    : findBlock(bound_);
 
   const std::vector<Row>& rows = block_->rows();
   if (following_ && (*following_ <= bound_ || *following_ <= rows.back().key)) Decoder::malformed();
@@ -102,7 +105,11 @@ void ChainCursor::enterSegment(const Segment& segment) {
   const bool covered = bound_ <= segment.first_key && (plan_->to.empty() || plan_->to > segment.last_key);
   const bool with_data = plan_->fetching == Fetching::kPages || (covered && plan_->fetching != Fetching::kPlanned) ||
                          (plan_->fetching != Fetching::kWhole && plan_->cache.isTiny(segment));
-  index_ = segment.object.empty() ? nullptr : plan_->cache.index(segment, with_data);
+  run_ = plan_->runs.empty() ? nullptr : &plan_->runs[&segment - plan_->first_segment];
+  index_ = segment.object.empty() || run_ != nullptr ? nullptr : plan_->cache.index(segment, with_data);
+  number_in_run_ = 0;
+  offset_in_run_ = run_ != nullptr ? run_->offset : 0;
+  after_block_.clear();
   // A scan that ran off the end of one segment keeps its pace in the next.
   const bool continues = segment_ != nullptr && read_until_ == segment_->size - segment_->index_size;
   read_until_ = continues ? std::optional<uint64_t>(0) : std::nullopt;
@@ -124,6 +131,20 @@ BlockHandle ChainCursor::findBlock(ByteView key) {
     following_ = top.rows()[number + 1].key;
   }
   return readBlock(pointerAt(*leaf_, slot));
+}
+
+BlockHandle ChainCursor::findBlockInRun(ByteView key) {
+  const std::vector<uint64_t>& sizes = run_->sizes;
+  if (sizes.empty()) Decoder::malformed();
+  const auto lies_further = [&] { return number_in_run_ + 1 < sizes.size() && after_block_ <= key; };
+  BlockHandle block;
+  do {
+    if (!after_block_.empty() && lies_further()) offset_in_run_ += sizes[number_in_run_++];
+    block = readBlock({offset_in_run_, sizes[number_in_run_]});
+    after_block_.assign(block->rows().back().key).push_back('\0');
+  } while (lies_further());
+  if (number_in_run_ + 1 < sizes.size()) following_ = after_block_;
+  return block;
 }
 
 BlockHandle ChainCursor::readBlock(const BlockPointer& pointer) {
@@ -174,6 +195,7 @@ Bytes ChainCursor::fetchWindow(const BlockPointer& pointer) {
 }
 
 uint64_t ChainCursor::endOfRange() {
+  if (run_ != nullptr) return std::accumulate(run_->sizes.begin(), run_->sizes.end(), run_->offset);
   const Bytes& to = plan_->to;
   if (to.empty() || to > segment_->last_key) return segment_->size - segment_->index_size;
   const BlockHandle leaf = plan_->cache.leaf(*segment_, *index_, index_->top.floor(to));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "table/block_runs.h"
 #include "table/segment_cache.h"
 
 namespace sheaf {
@@ -18,6 +19,9 @@ struct ScanPlan {
   Bytes to;
   Fetching fetching = Fetching::kPages;
   uint64_t most_readahead = 0;
+  // If there are any, they take the place of the indexes. One is for each segment, from `first_segment` on.
+  std::vector<BlockRun> runs;
+  const Segment* first_segment = nullptr;
 };
 
 // A position in a chain of segments that do not overlap. Only load() reads: in between blocks the
@@ -55,6 +59,7 @@ class ChainCursor {
   const Segment* findSegment();
   void enterSegment(const Segment& segment);
   BlockHandle findBlock(ByteView key);
+  BlockHandle findBlockInRun(ByteView key);
   BlockHandle readBlock(const BlockPointer& pointer);
   Bytes fetchWindow(const BlockPointer& pointer);
   uint64_t endOfRange();
@@ -77,6 +82,11 @@ class ChainCursor {
   BlockHandle leaf_;
   size_t leaf_number_ = 0;
   BlockHandle block_;
+
+  const BlockRun* run_ = nullptr;  // in place of `index_`
+  size_t number_in_run_ = 0;       // of the block that was last read, which lies at `offset_in_run_`
+  uint64_t offset_in_run_ = 0;
+  Bytes after_block_;  // the least key that can follow it; empty before the first
 
   Bytes window_;  // sealed blocks, read ahead
   uint64_t window_offset_ = 0;

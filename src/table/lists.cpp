@@ -10,7 +10,7 @@ namespace {
 // In lengths of a list.
 constexpr size_t kMostLoose = 8;
 // A layer gets lists of its own if it fills this part of one.
-constexpr size_t kLeastFilling = 8;
+constexpr size_t kLeastFilling = 32;
 constexpr size_t kListsAtOnce = 32;
 constexpr size_t kVisitsInList = 4;
 

@@ -5,8 +5,8 @@
 
 namespace sheaf {
 
-ReadPlan::ReadPlan(SegmentCache::State& cache, const Table& table, std::vector<Bytes> keys)
-    : cache_(cache), keys_(std::move(keys)) {
+ReadPlan::ReadPlan(SegmentCache::State& cache, const Table& table, std::vector<Bytes> keys, uint64_t least_gap)
+    : cache_(cache), keys_(std::move(keys)), least_gap_(least_gap) {
   std::vector<const Segment*> lists;
   const auto add = [&](const Segment& entry) {
     const Visit visit = visitOf(entry);
@@ -75,13 +75,38 @@ void ReadPlan::fetchBatch() {
   fetched_ = end;
 }
 
+// Where changes lie close, a few more bytes save many requests. So it joins the narrowest gaps first, up to four times
+// the usual, for as long as they add less than four fifths to the blocks themselves. Where they lie so close that each
+// page is met several times, it joins all gaps of up to a page: an erasure-coded store reads that for every request.
+uint64_t ReadPlan::widestGap(const std::vector<Wanted>& blocks) const {
+  std::vector<uint64_t> gaps;
+  uint64_t wanted = 0;
+  uint64_t within_pages = 0;
+  for (size_t i = 1; i < blocks.size(); ++i) {
+    const Wanted& before = blocks[i - 1];
+    if (before.segment != blocks[i].segment || before.offset == blocks[i].offset) continue;
+    gaps.push_back(blocks[i].offset - before.offset - before.size);
+    wanted += blocks[i].size;
+    within_pages += gaps.back() <= cache_.pageBytes() ? gaps.back() : 0;
+  }
+  if (within_pages <= wanted * 5 / 2) return cache_.pageBytes();
+  uint64_t spare = wanted * 4 / 5;
+  std::ranges::sort(gaps);
+  uint64_t widest = least_gap_;
+  for (const uint64_t gap : gaps) {
+    if (gap > spare || gap > cache_.wideGapBytes()) break;
+    spare -= gap;
+    widest = std::max(widest, gap);
+  }
+  return widest;
+}
+
 void ReadPlan::fetch(std::vector<Wanted> blocks) {
   // Not by the segments' addresses, which would make the order of requests differ from run to run.
   std::ranges::sort(blocks, {}, [](const Wanted& block) { return std::tie(block.segment->object, block.offset); });
   std::vector<std::span<const Wanted>> requests;
-  const auto joins = [&](std::span<const Wanted> request, const Wanted& block) {
-    return block.segment == request[0].segment &&
-           block.offset <= request.back().offset + request.back().size + cache_.gapBytes() &&
+  const auto joins = [&, gap = widestGap(blocks)](std::span<const Wanted> request, const Wanted& block) {
+    return block.segment == request[0].segment && block.offset <= request.back().offset + request.back().size + gap &&
            block.offset + block.size <= request[0].offset + 2 * cache_.batchBytes();
   };
   for (const Wanted& block : blocks) {

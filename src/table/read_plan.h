@@ -11,8 +11,8 @@ namespace sheaf {
 // next if that begins with the key.
 class ReadPlan {
  public:
-  // The keys ascend. `table` must outlive the plan.
-  ReadPlan(SegmentCache::State& cache, const Table& table, std::vector<Bytes> keys);
+  // The keys ascend. `table` must outlive the plan. Gaps of up to `least_gap` bytes are always fetched along.
+  ReadPlan(SegmentCache::State& cache, const Table& table, std::vector<Bytes> keys, uint64_t least_gap);
 
   // Afterwards the blocks of all keys up to this one have been fetched.
   void reach(ByteView key) {
@@ -37,10 +37,13 @@ class ReadPlan {
   void readIndexes();
   void findBlocks(const Visit& visit);
   void fetchBatch();
+  // `blocks` are in the order in which they are stored.
+  uint64_t widestGap(const std::vector<Wanted>& blocks) const;
   void fetch(std::vector<Wanted> blocks);
 
   SegmentCache::State& cache_;
   std::vector<Bytes> keys_;
+  uint64_t least_gap_;
   size_t fetched_ = 0;
   std::vector<std::shared_ptr<const SegmentList>> lists_;
   // In both, the one with the lowest key is last.

@@ -1,6 +1,7 @@
 #include "table/reader.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "table/chain_cursor.h"
 #include "table/divide.h"
@@ -14,6 +15,8 @@ constexpr uint64_t kCursorReadahead = 4 * kMiB;
 constexpr uint64_t kLeastReadahead = 32 * kKiB;
 constexpr uint64_t kMostReadahead = 2 * kMiB;
 constexpr size_t kMostHeavyChains = 4;
+// About what a block of a catalog takes.
+constexpr uint64_t kStoredBlockBytes = 6 * kKiB;
 
 // A chain in the heap, with enough of its key to settle most comparisons.
 struct Contender {
@@ -31,21 +34,41 @@ struct Contender {
   ChainCursor* chain;
 };
 
+// A cursor fetches the first segment of every chain at once, but would wait for each further one in turn. Walkers that
+// stay in one part of the keys leave chains of many small segments.
+std::vector<std::shared_ptr<const Bytes>> holdFurtherSegments(SegmentCache& cache, const std::vector<Chain>& chains,
+                                                              const KeyRange& range, const ScanPlan& plan) {
+  std::vector<const Segment*> further;
+  for (const Chain& chain : chains) {
+    for (const ChainLink& link : chain | std::views::drop(1)) {
+      if (!link.entry->object.empty() && (!plan.runs.empty() || range.covers(*link.entry)))
+        further.push_back(link.entry);
+    }
+  }
+  std::vector<std::shared_ptr<const Bytes>> held(further.size());
+  cache.state().loadSideBySide(further.size(), [&](size_t i) {
+    const Segment& segment = *further[i];
+    const BlockRun run = plan.runs.empty() ? BlockRun{0, {segment.size}} : plan.runs[&segment - plan.first_segment];
+    const uint64_t size = storedBytes(std::vector{run});
+    if (size > 0) held[i] = cache.hold(segment.object, cache.state().fetch(segment, run.offset, size), run.offset);
+  });
+  return held;
+}
+
 }  // namespace
 
 struct Cursor::State {
   // One that is at its end.
   explicit State(SegmentCache::State& cache) : plan{cache} {}
-  State(SegmentCache::State& cache, const std::vector<Chain>& table, const KeyRange& range, Deletions deletions,
-        Fetching fetching)
-      : plan{cache, range.to, fetching}, deletions(deletions) {
+  State(ScanPlan how, const std::vector<Chain>& table, ByteView from, Deletions deletions)
+      : plan(std::move(how)), deletions(deletions) {
     const uint64_t share =
-        std::min<uint64_t>(kCursorReadahead / (table.size() + 1), 4 * cache.store.requestCostBytes());
+        std::min<uint64_t>(kCursorReadahead / (table.size() + 1), 4 * plan.cache.store.requestCostBytes());
     plan.most_readahead = std::clamp(share, kLeastReadahead, kMostReadahead);
     chains.reserve(table.size());
-    for (const Chain& chain : table) chains.emplace_back(plan, chain).skipTo(range.from);
+    for (const Chain& chain : table) chains.emplace_back(plan, chain).skipTo(from);
     // A night's tables have many small layers, each of which would wait for the one before.
-    const bool whole = fetching == Fetching::kWhole;
+    const bool whole = plan.fetching == Fetching::kWhole;
     loadTogether([&](const ChainCursor& chain) { return whole || chain.isBeforeSmallSegment(); });
     advance();
   }
@@ -135,6 +158,8 @@ struct Cursor::State {
 
   ScanPlan plan;
   std::unique_ptr<ReadPlan> reads;
+  std::unique_ptr<std::vector<Chain>> own_table;  // if no reader has it
+  std::vector<std::shared_ptr<const Bytes>> held;
   Deletions deletions = Deletions::kHide;
   std::vector<ChainCursor> chains;
   std::vector<Contender> heap;
@@ -152,10 +177,21 @@ const Row* Cursor::row() const { return state_->valid ? &state_->row : nullptr; 
 void Cursor::next() { state_->advance(); }
 void Cursor::seek(ByteView key) { state_->seek(key); }
 
+Cursor scanBlocks(SegmentCache& cache, const Table& segments, const KeyRange& range, std::vector<BlockRun> runs) {
+  SHEAF_ASSERT(runs.empty() || (runs.size() == segments.size() && !hasList(segments)));
+  auto chains = std::make_unique<std::vector<Chain>>(splitIntoChains(segments));
+  ScanPlan plan{cache.state(), range.to, Fetching::kWhole, 0, std::move(runs), segments.data()};
+  auto held = holdFurtherSegments(cache, *chains, range, plan);
+  auto cursor = std::make_unique<Cursor::State>(std::move(plan), *chains, range.from, Deletions::kShow);
+  cursor->held = std::move(held);
+  cursor->own_table = std::move(chains);
+  return Cursor(std::move(cursor));
+}
+
 struct TableReader::State {
   std::unique_ptr<Cursor::State> scan(const KeyRange& range, Deletions deletions, Fetching fetching) {
     noteRead();
-    return std::make_unique<Cursor::State>(cache, chains, range, deletions, fetching);
+    return std::make_unique<Cursor::State>(ScanPlan{cache, range.to, fetching}, chains, range.from, deletions);
   }
 
   void noteRead() {
@@ -166,6 +202,7 @@ struct TableReader::State {
   Table table;
   std::vector<Chain> chains = splitIntoChains(table);
   Fetching usual = Fetching::kPages;
+  uint64_t least_gap = cache.gapBytes();
   bool was_read = false;
 };
 
@@ -180,6 +217,10 @@ std::optional<Bytes> TableReader::get(ByteView key) {
 
 void TableReader::expectScatteredLookups() { state_->usual = Fetching::kScattered; }
 
+void TableReader::expectJoinsOf(uint64_t keys) {
+  if (keys >= storedBytes(state_->table) / kStoredBlockBytes) state_->least_gap = state_->cache.wideGapBytes();
+}
+
 Cursor TableReader::scan(const KeyRange& range, Deletions deletions) {
   return Cursor(state_->scan(range, deletions, state_->usual));
 }
@@ -192,7 +233,7 @@ Cursor TableReader::scanKeys(std::vector<Bytes> keys, Deletions deletions) {
   if (keys.empty()) return Cursor(std::make_unique<Cursor::State>(state_->cache));
   const auto widest = std::ranges::find_if(keys, [&](const Bytes& key) { return keys.back().starts_with(key); });
   const KeyRange range{keys.front(), prefixRange(*widest).to};
-  auto reads = std::make_unique<ReadPlan>(state_->cache, state_->table, std::move(keys));
+  auto reads = std::make_unique<ReadPlan>(state_->cache, state_->table, std::move(keys), state_->least_gap);
   reads->reach(range.from);
   auto cursor = state_->scan(range, deletions, Fetching::kPlanned);
   cursor->reads = std::move(reads);
@@ -203,7 +244,7 @@ void TableReader::prefetch(std::vector<Bytes> keys) {
   if (keys.empty()) return;
   std::ranges::sort(keys);
   const Bytes last = keys.back();
-  ReadPlan(state_->cache, state_->table, std::move(keys)).reach(last);
+  ReadPlan(state_->cache, state_->table, std::move(keys), state_->least_gap).reach(last);
 }
 
 std::vector<KeyRange> TableReader::divide(const KeyRange& range, uint64_t rows, size_t most, size_t group_bytes) {

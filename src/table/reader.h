@@ -21,9 +21,9 @@ class SegmentCache {
   // Waits until this thread has room for reading a piece of `table` (see pieceWork) with scanWhole().
   Budget::Lease holdPiece(const Table& table, uint64_t piece);
 
-  // Readers take the segment's bytes from these, with no request, for as long as the result lives. It must not outlive
-  // the cache.
-  std::shared_ptr<const Bytes> hold(const std::string& object, Bytes stored);
+  // Readers take the segment's bytes from `offset` on from these, with no request, for as long as the result lives. It
+  // must not outlive the cache.
+  std::shared_ptr<const Bytes> hold(const std::string& object, Bytes stored, uint64_t offset = 0);
 
   // For tests. From now on, each reader names its segments at its first scan.
   void watchReads(std::function<void(const Segment&)> watcher);
@@ -80,6 +80,9 @@ class TableReader {
   // A lookup fetches a whole page, since the next is likely to be near. After this it fetches its blocks alone, until
   // several have come to one page.
   void expectScatteredLookups();
+  // The joins of all walkers together will seek so many keys. With one for each block they read most of the table in
+  // any case, so they bridge wider gaps. One join cannot tell: a small night is as dense in its busy places.
+  void expectJoinsOf(uint64_t keys);
 
   std::optional<Bytes> get(ByteView key);
   Cursor scan(const KeyRange& range, Deletions deletions = Deletions::kHide);

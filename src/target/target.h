@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 
 #include "base/error.h"
@@ -73,6 +74,19 @@ struct Destination {
   bool may_have_defaults = false;
   bool made_alone = false;         // nobody else makes files in the directory that it is made in
   bool needs_its_servers = false;  // whatever TargetOptions::any_servers says
+  ObjectId fence;                  // with Habits::checks_fences: once this directory has been removed, nothing is made
+};
+
+struct FoundStatus {
+  ObjectId id;
+  Attributes status;
+};
+
+// For TargetObject::readAhead().
+struct ExpectedFile {
+  ByteView name;
+  uint64_t size = 0;
+  Time mtime;
 };
 
 // An open object of any type. One fiber at a time may use a file; a directory may be shared.
@@ -129,6 +143,11 @@ class TargetObject {
     const std::unique_ptr<TargetObject> object = lookUp(name);
     return object ? std::optional(object->status()) : std::nullopt;
   }
+  // The same of several names in one go, with the ids. Empty where that saves nothing, and if any is missing or fails.
+  virtual std::vector<FoundStatus> statusesOf(std::span<const ByteView> /*names*/) { return {}; }
+  // With Habits::reads_ahead, by the one fiber that uses this directory: a hint that these files are about to be looked
+  // up and read, if they are as expected.
+  virtual void readAhead(std::span<const ExpectedFile> /*files*/) {}
   // Whether anything has that name but `file`, as it was seen.
   bool holdsAnother(ByteView name, const TargetObject& file, const LastLook& seen) {
     const std::unique_ptr<TargetObject> found = lookUp(name);
@@ -165,12 +184,10 @@ class TargetObject {
   }
   virtual bool mayExchange() const { return false; }
 
-  // With Habits::veils, for a regular file. As create() and remove() in `directory`, but they find their way there from
-  // this one in the same call. So they do nothing once it has been moved out. The first gives null for any failure.
-  virtual std::unique_ptr<TargetObject> createBelow(const Handle& /*directory*/, ByteView /*name*/, uint32_t /*mode*/) {
-    return nullptr;
-  }
-  virtual void removeBelow(const Handle& /*directory*/, ByteView /*name*/) {}
+  // With Habits::makes_files_in_veil, for a regular file. As create() and remove() in a directory below this one, but
+  // they do nothing once the fence has been removed and that directory moved out. Null after any failure.
+  virtual std::unique_ptr<TargetObject> createBelow(const Attributes& attributes, const Destination& destination) = 0;
+  virtual void removeBelow(ObjectId fence, const Handle& directory, ByteView name) = 0;
 };
 
 class Target {
@@ -183,14 +200,23 @@ class Target {
     uint32_t shared_directory_stripes = 0;
     // A directory may be on another mount, or under another quota or key than the root.
     bool has_borders = true;
-    // A new tree is best built out of sight and then moved: ids last, and a file gains nothing from where it is made.
+    // A new tree is best built out of sight and then moved, which takes ids that last.
     bool veils = false;
+    // A small file can be made there under its own name. Otherwise only a staging area keeps a late walker out.
+    bool makes_files_in_veil = false;
+    // Its servers can refuse a change once a directory with the shared stripes has been removed.
+    bool checks_fences = false;
     // A listing tells the client what each name leads to, which saves a request for each one that is looked up next.
     bool listing_saves_lookups = false;
-    // Closing a file writes it out, so an early sync only costs requests.
-    bool flushes_on_close = false;
+    // A disk serves the small files of one directory sooner if it is asked for them together.
+    bool reads_ahead = false;
+    // What is written waits in this machine's memory for a sync, while the disk idles.
+    bool holds_writes_back = true;
     // Each of its servers stamps changes by a clock of its own.
     bool has_many_clocks = false;
+    // A machine adds the names of a directory one by one, and each waits for a server. So one with more than these
+    // takes long, whatever else is idle.
+    size_t huge_names = SIZE_MAX;
   };
 
   virtual ~Target() = default;
@@ -210,6 +236,8 @@ class Target {
   virtual bool leadsTo(const TargetObject& /*directory*/) { return true; }
   // Makes durable whatever this process has done so far. Once that has failed, or the mount has died, it always throws.
   virtual void sync() = 0;
+  // For a target that tries a dead server again by itself: the caller has other work, so a call should soon throw.
+  virtual void limitRetries() {}
   // The target pays for its own requests. Bytes are the caller's to pay for.
   virtual Throttle& throttle() = 0;
 };

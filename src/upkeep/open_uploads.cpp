@@ -12,7 +12,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kLongestUpload = 24h;
-constexpr size_t kDroppedAtOnce = 16;
+constexpr size_t kDroppedAtOnce = 64;
 
 std::string_view runOf(std::string_view key) {
   key = firstOfPair(key);
@@ -37,6 +37,8 @@ std::vector<std::string> dropUploads(Repository& repository, bool after_erasure)
   std::vector<std::string> young;
   std::erase_if(uploads, [&](const Store::OpenUpload& upload) {
     if (const auto run = is_open.find(runOf(upload.key)); run != is_open.end()) return run->second;
+    // Markers are empty, so such an upload has only probed the store, and nobody completes it.
+    if (stored::kMarkers.has(upload.key)) return false;
     // A copy, a prune or a command may be completing one of these. A directory's drafts have no key, and lose nothing.
     const bool is_left = !is_copying && kindOfPair(upload.key).by_run && !isJoinedBundle(upload.key);
     if (after_erasure && (upload.key.empty() || is_left)) return false;

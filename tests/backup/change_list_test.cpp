@@ -181,7 +181,7 @@ TEST(ChangeList, AnyLinkStandsForACacheTag) {
   });
 }
 
-TEST(ChangeList, AFileThatIsOwedALookGetsItUnderAnyOfItsNames) {
+TEST(ChangeList, AFileThatIsOutstandingALookGetsItUnderAnyOfItsNames) {
   for (const char* removed : {"a", "b"}) {
     onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       mount(site, Ids::kStable);

@@ -141,7 +141,7 @@ TEST(EndOfWalk, ChurnKeepsThePromisesWithExcerptsAndLeavesNoTwinOver) {
                 listKeys(*site.store, stored::kSegments.folder()).size());
     });
   }
-  EXPECT_GT(with_excerpt, 10);
+  EXPECT_GT(with_excerpt, std::ssize(seeds(20)) / 2);
 }
 
 }  // namespace

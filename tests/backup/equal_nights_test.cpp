@@ -1,4 +1,5 @@
-// Nights of one fixed length, shorter than a look at the tree, through some stormy days and then until it is complete.
+// Nights of one fixed length, shorter than a rescan of the tree, through some stormy days and then until it is
+// complete.
 
 #include <gmock/gmock.h>
 
@@ -79,7 +80,7 @@ class Season {
     sleepFor(1h);
     const Time still = wallClock();
     const bool daily_gaps = weather_.gaps && random_() % 2 == 0;
-    // A look that is under way, another, what is owed, and a --full; each costs some calls for every name.
+    // A rescan that is under way, another, what is outstanding, and a --full; each costs some calls for every name.
     const uint64_t bound = 10 + 40 * Tree(filesystem_).names.size() / calls_;
     for (uint64_t number = 0; !testing::Test::HasFailure(); ++number) {
       SCOPED_TRACE(testing::Message() << "still night " << number);
@@ -110,7 +111,7 @@ class Season {
 
   void loseLog() {
     filesystem_.dropReaders(0);
-    if (filesystem_.options.persistent) left_.clear();  // the look may begin anew
+    if (filesystem_.options.persistent) left_.clear();  // the rescan may begin anew
   }
 
   void prune() {
@@ -158,7 +159,7 @@ class Season {
     return info;
   }
 
-  // A look of several nights has the names of the evening on which it began, and nothing older than that.
+  // A rescan of several nights has the names of the evening on which it began, and nothing older than that.
   void checkAsOf(const Tree& then, const SnapshotRows& rows) const {
     std::map<Place, ObjectId> names;
     for (const auto& [place, row] : rows.names) names[place] = row.id;
@@ -182,7 +183,7 @@ class Season {
         if (place.parent == kRoot) return true;
       }
     };
-    // A look knows nothing of a link that is made behind it, also at a name that it had only kept.
+    // A rescan knows nothing of a link that is made behind it, also at a name that it had only kept.
     const auto came_back = [&](const Place& place, ObjectId id) {
       const auto then = evenings_.find(info.time());
       return then != evenings_.end() && !then->second.names.contains(place) && rows.backlinks.contains(id);
@@ -201,7 +202,7 @@ class Season {
   void checkGain(const Snapshot& snapshot, const SnapshotRows& rows, const Counters& counters) {
     std::set<Bytes> left;
     SegmentCache cache(*site_.store, site_.repository.sealer());
-    for (const TableId table : {kUnseenTable, kUnlookedTable}) {
+    for (const TableId table : {kUnseenTable, kUnscannedTable}) {
       TableReader reader(cache, tableOf(snapshot.tables, table));
       for (Cursor cursor = reader.scan({}); cursor.row(); cursor.next()) left.emplace(cursor.row()->key);
     }
@@ -210,7 +211,7 @@ class Season {
     // A new --full is an order to begin at the root, whatever the last night has left.
     if (snapshot.info.mode == BackupMode::kFull) idle_ = 0;
     idle_ = gained ? 0 : idle_ + 1;
-    // The first night of a look may end where that of an earlier one did.
+    // The first night of a rescan may end where that of an earlier one did.
     EXPECT_LT(idle_, 2) << "the night has gained nothing";
     left_ = std::move(left);
   }
@@ -322,17 +323,17 @@ TEST(EqualNights, DoNotGoOnSeekingFilesThatHaveMovedBehindTheLook) {
     site.parameters.full = true;
     run_night();
     site.parameters.full = false;
-    for (int nights = 0; !last.tables.unlooked.empty(); run_night()) ASSERT_LT(++nights, 40);
-    ASSERT_TRUE(last.look.open);
+    for (int nights = 0; !last.tables.unscanned.empty(); run_night()) ASSERT_LT(++nights, 40);
+    ASSERT_TRUE(last.rescan_progress.open);
     filesystem.rename({kRoot, "top"}, {kRoot, "moved"});
     run_night();
-    EXPECT_FALSE(last.look.open);
+    EXPECT_FALSE(last.rescan_progress.open);
   });
 }
 
-// A night that closes before it has read the young file leaves it to the look, by the name that it has lost.
+// A night that closes before it has read the young file leaves it to the rescan, by the name that it has lost.
 TEST(EqualNights, TakeTheNewEntriesOfADirectoryThatHasLostItsLastSavedOne) {
-  int with_both_debts = 0;
+  int with_both_backlogs = 0;
   for (uint64_t moment = 2; moment < 48; ++moment) {
     onSite(1, optionsFor(Kind::kNoLog, 11), [&](MemorySite& site, MemoryFilesystem& filesystem) {
       ObjectId drop = makeFiles(filesystem, {kRoot, "a"}, 1);
@@ -344,19 +345,19 @@ TEST(EqualNights, TakeTheNewEntriesOfADirectoryThatHasLostItsLastSavedOne) {
       sleepFor(24h);
       const SnapshotInfo cut = Night(site, {.begin = moment / 2, .hurry = moment / 2}).run([] {});
       SegmentCache cache(*site.store, site.repository.sealer());
-      TableReader unlooked(cache, readHandover(site.repository.load(cut)).tables.unlooked);
-      with_both_debts += unlooked.get(nameKey(drop, "0")) && !unlooked.get(idKey(drop));
+      TableReader unscanned(cache, readHandover(site.repository.load(cut)).tables.unscanned);
+      with_both_backlogs += unscanned.get(nameKey(drop, "0")) && !unscanned.get(idKey(drop));
       sleepFor(24h);
       const SnapshotInfo last = Night(site, {.begin = 10'000}).run([] {});
       EXPECT_EQ(last.verdict, Verdict::kComplete);
       EXPECT_EQ(last.files, 72);
     });
   }
-  EXPECT_GT(with_both_debts, 0);
+  EXPECT_GT(with_both_backlogs, 0);
 }
 
 // Nothing changes once the nights have begun, so none of them has a reason to be unproved.
-TEST(EqualNights, FindTheFilesThatHaveReplacedOwedOnes) {
+TEST(EqualNights, FindTheFilesThatHaveReplacedOutstandingOnes) {
   for (uint64_t calls = 30; calls < 70; ++calls) {
     onSite(calls, optionsFor(Kind::kLogWithoutIds, 1), [&](MemorySite& site, MemoryFilesystem& filesystem) {
       std::vector<ObjectId> directories{kRoot};

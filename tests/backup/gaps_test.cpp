@@ -1,7 +1,7 @@
 // Nights with a deadline, on a source whose lasting log has gaps.
 
 #include "backup/night.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 
 namespace sheaf {
 namespace {
@@ -41,7 +41,7 @@ TEST(Gaps, ALookThatDoesWithoutTheLogKeepsItShort) {
       Night(site, {.begin = 100}).run([] {});
     }
     makeFiles(filesystem, {kRoot, "new"}, 10);
-    EXPECT_TRUE(readHandover(site.repository.load(Night(site, {.begin = 100}).run([] {}))).look.open);
+    EXPECT_TRUE(readHandover(site.repository.load(Night(site, {.begin = 100}).run([] {}))).rescan_progress.open);
     for (const MemoryFilesystem::Log& log : filesystem.logs)
       EXPECT_EQ(log.readers.at(site.parameters.reader), log.records.size());
   });

@@ -14,10 +14,10 @@ const Handover kHandover{.identity = "i",
                          .log_seen = {{5, 6}},
                          .list_token = "t",
                          .late_token = true,
-                         .look = {.stamp = 7, .open = true},
+                         .rescan_progress = {.stamp = 7, .open = true},
                          .rescan_cut_short = true,
                          .full_goes_on = true,
-                         .rota = {{{}}},
+                         .rescan_schedule = {{{}}},
                          .reread_until = 9,
                          .holes_until = 10,
                          .stores_again = true};
@@ -35,7 +35,7 @@ TEST(Handover, ReadsTheBytesOfRelease050) {
                                               "000002000007010f01011101011302010815010917010a19010100")};
   EXPECT_EQ(written(readHandover(snapshot)), written(kHandover));
   const Handover read = readHandover(written(kHandover));
-  EXPECT_EQ(read.look, kHandover.look);
+  EXPECT_EQ(read.rescan_progress, kHandover.rescan_progress);
   EXPECT_EQ(read.logs, kHandover.logs);
   EXPECT_EQ(read.holes_until, 10);
   EXPECT_FALSE(read.may_lack_names);
@@ -50,7 +50,7 @@ TEST(Handover, GathersWhatRelease040KeptInTwoRecords) {
                                     .late_token = true,
                                     .reread_until = 9,
                                     .stores_again = true,
-                                    .look = encode(kHandover.look),
+                                    .look = encode(kHandover.rescan_progress),
                                     .log_seen = encode(kHandover.log_seen)}};
   EXPECT_EQ(written(readHandover(snapshot)), written(kHandover));
 }

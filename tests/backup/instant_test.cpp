@@ -12,7 +12,7 @@ TEST_P(Mounts, OnlyADirectoryThatNoPassFoundStillIsListed) {
       const auto state = decode<BackupState>(stage.state);
       const Place place{kRoot, std::to_string(state.relist.pass)};
       if (!filesystem.at(place)) makeFiles(filesystem, place, 1);
-      // The restless directories never pause.
+      // The still-changing directories never pause.
       filesystem.before_call = [&, pins = state.cursor.row.starts_with("relist/pin")](std::string_view) {
         if (pins) filesystem.chgrp(kRoot);
       };

@@ -108,7 +108,7 @@ TEST(LostGrades, TheLogVouchesForNothingThatACutRescanHasNotSeen) {
 }
 
 // A night is cut among a directory's entries. In the next its turn fails, and it is listed for what is new alone.
-TEST(LostGrades, AListingForWhatIsOwedEndsNoErrorOfTheTurn) {
+TEST(LostGrades, AListingForWhatIsOutstandingEndsNoErrorOfTheTurn) {
   for (const bool closes : {false, true}) {
     Verdict verdict = Verdict::kIncomplete;
     for (uint64_t calls = 1; verdict == Verdict::kIncomplete; ++calls) {
@@ -129,7 +129,7 @@ TEST(LostGrades, AListingForWhatIsOwedEndsNoErrorOfTheTurn) {
           Night night(site, {1000, 1000});
           filesystem.failing = [&](ObjectId id) { return fails && id == top && night.row == "walk/tree/turns"; };
           const SnapshotInfo info = night.run([&] {
-            if (fails && closes && night.row == "walk/later") night.beginClosing();
+            if (fails && closes && night.row == "walk/later") night.beginWindDown();
           });
           filesystem.failing = [](ObjectId) { return false; };
           EXPECT_EQ(oracle.check(SnapshotRows(site.repository, info), readProjects(site.repository, info)), "")

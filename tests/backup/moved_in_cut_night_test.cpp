@@ -114,7 +114,7 @@ bool dodgeListing(const Dodge& dodge) {
       }
       if (night.calls() < dodge.moves_at || (in_passes && !night.row.starts_with("relist"))) return;
       if (in_passes && filesystem.at(away)) filesystem.rename(away, from);
-      if (calls++ == dodge.closes_after) in_passes ? night.closeNow() : night.beginClosing();
+      if (calls++ == dodge.closes_after) in_passes ? night.closeNow() : night.beginWindDown();
     });
     const auto is_empty = [&](const SnapshotRows& rows) {
       return rows.at({"home", "user", "project"}) == project && !rows.at({"home", "user", "project", "0"});

@@ -42,7 +42,7 @@ class Night final : public Program {
   }
 
   uint64_t calls() const { return calls_; }
-  void beginClosing() { plan_.begin = 0; }
+  void beginWindDown() { plan_.begin = 0; }
   void closeNow() { plan_.begin = plan_.hurry = 0; }
 
   std::function<void()> after_stage = [] {};

@@ -12,7 +12,7 @@ class ChooseNight : public testing::Test {
  protected:
   NightNeed need() const { return std::get<NightNeed>(chooseNight(facts)); }
   NightPlan plan() const { return std::get<NightPlan>(chooseNight(facts)); }
-  void cutLastRescanShort() {
+  void cutLastLookShort() {
     parameters.has_deadline = last.rescan_cut_short = true;
     base->pending = 1;
   }
@@ -34,7 +34,7 @@ TEST_F(ChooseNight, FollowsALogThatHasNoGap) {
 TEST_F(ChooseNight, RescansForWhatNoLogShows) {
   facts.logs = NightFacts::Logs{true};
   for (bool* cause : {&parameters.rescan, &parameters.exclude_caches, &last.rescan_cut_short, &last.may_lack_names,
-                      &last.look.missed_name}) {
+                      &last.rescan_progress.missed_name}) {
     *cause = true;
     EXPECT_EQ(plan().mode, BackupMode::kRescan);
     EXPECT_NE(plan().reason, "");
@@ -72,19 +72,19 @@ TEST_F(ChooseNight, ANightWithAListOpensNoLastingLog) {
 }
 
 TEST_F(ChooseNight, AnOpenLookGoesOnWithoutTheLogUnlessTheRulesHaveChanged) {
-  cutLastRescanShort();
-  last.look.open = true;
-  EXPECT_TRUE(resumesLook(facts));
+  cutLastLookShort();
+  last.rescan_progress.open = true;
+  EXPECT_TRUE(resumesRescan(facts));
   EXPECT_EQ(plan().mode, BackupMode::kRescan);
   parameters.excludes = {"new"};
-  EXPECT_FALSE(resumesLook(facts));
+  EXPECT_FALSE(resumesRescan(facts));
 }
 
 TEST_F(ChooseNight, ARescanThatWasCutShortGoesOnFromTheLog) {
-  cutLastRescanShort();
+  cutLastLookShort();
   facts.logs = NightFacts::Logs{true};
   EXPECT_EQ(plan(), (NightPlan{.mode = BackupMode::kLog, .marks_all = true, .marked = true}));
-  last.look = {.marked = true, .gaps = 1};
+  last.rescan_progress = {.marked = true, .gaps = 1};
   EXPECT_EQ(need(), NightNeed::kUnseen);
   facts.has_unseen = true;
   EXPECT_EQ(plan(), (NightPlan{.mode = BackupMode::kLog, .marked = true, .gaps = 1}));

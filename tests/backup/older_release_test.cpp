@@ -103,13 +103,13 @@ TEST(OlderRelease, TheTimeThatIsLeftGoesToReadingItsFilesAgain) {
     passForOlder(site);
     uint64_t read = 0;
     int nights = 0;
-    for (bool owed = true; owed; ++nights) {
+    for (bool outstanding = true; outstanding; ++nights) {
       ASSERT_LT(nights, 20);
       Night night(site, {.begin = nights == 0 ? 70U : 45U});
       const SnapshotInfo info = night.run([] {});
       EXPECT_EQ(info.verdict, Verdict::kComplete);
       read += counter(night.counters, "bytes_read");
-      owed = readHandover(site.repository.load(info)).reread_until > 0;
+      outstanding = readHandover(site.repository.load(info)).reread_until > 0;
     }
     EXPECT_GT(nights, 1);
     EXPECT_EQ(read, bytes);
@@ -122,29 +122,29 @@ TEST(OlderRelease, OnlyItsFilesWithHolesAreReadAgainAndEachOnce) {
     const ObjectId directory = makeFiles(filesystem, {kRoot, "d"}, 30);
     for (int i = 0; i < 20; ++i) filesystem.make({directory, fmt::format("sparse{}", i)}, FileType::kRegular, true);
     backUp(site);
-    uint64_t owed_bytes = 0;
+    uint64_t outstanding_bytes = 0;
     for (const auto& [id, object] : filesystem.objects()) {
       const uint64_t size = object.attributes.size;
-      if (size > kChunkBytes) owed_bytes += MemoryFilesystem::contents(id, object.version, size).bytes.size();
+      if (size > kChunkBytes) outstanding_bytes += MemoryFilesystem::contents(id, object.version, size).bytes.size();
     }
     passForOlder(site, /*revision=*/1);
     Night rescan(site, {.begin = 100'000});
     rescan.run([&] {
-      if (rescan.row == "reread") rescan.beginClosing();
+      if (rescan.row == "reread") rescan.beginWindDown();
     });
     uint64_t read = counter(rescan.counters, "bytes_read");
     int nights = 0;
-    for (bool owed = true; owed; ++nights) {
+    for (bool outstanding = true; outstanding; ++nights) {
       ASSERT_LT(nights, 20);
       Night night(site, {.begin = 45});
       const SnapshotInfo info = night.run([] {});
       EXPECT_EQ(info.verdict, Verdict::kComplete);
       EXPECT_EQ(info.mode, BackupMode::kLog);
       read += counter(night.counters, "bytes_read");
-      owed = readHandover(site.repository.load(info)).holes_until > 0;
+      outstanding = readHandover(site.repository.load(info)).holes_until > 0;
     }
     EXPECT_GT(nights, 1);
-    EXPECT_EQ(read, owed_bytes);
+    EXPECT_EQ(read, outstanding_bytes);
     EXPECT_EQ(counter(backUp(site).counters, "files_read"), 0);
   });
 }

@@ -1,7 +1,7 @@
 // A log shows no writes, so a file that is held open must stay known through every night that does not follow the log.
 
 #include "backup/night.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 #include "repository/sealed_object.h"
 
 namespace sheaf {
@@ -64,7 +64,7 @@ TEST(OpenWriters, AreKnownAfterARescanOfSeveralNightsWithoutTheLog) {
       scene.holdOne();
       // Its opening and its close are read by two nights.
       nights % 2 == 1 ? scene.filesystem.openForWriting(scene.held[0]) : scene.filesystem.close(scene.held[0]);
-    } while (scene.night({.begin = 50}).look.open || nights % 2 == 1);
+    } while (scene.night({.begin = 50}).rescan_progress.open || nights % 2 == 1);
     EXPECT_GT(nights, 2);
   });
 }
@@ -201,6 +201,29 @@ TEST(OpenWriters, NorIsOneThatIsRemovedOrLeavesTheRootAtAnyCall) {
         has_left = !filesystem.at({kRoot, "log"});
       });
     }
+  }
+}
+
+// A new rule takes a name by its directory's old path, until the rules are applied again below what has moved.
+TEST(OpenWriters, NorIsOneThatIsExcludedWhileAllFilesAreChecked) {
+  for (const char* rule : {"/old/job/log", "/old/job", "/old/fresh"}) {
+    SCOPED_TRACE(rule);
+    onSite(1, {.misses_opens = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.rescan_seconds = 86400;
+      const ObjectId top = filesystem.make({kRoot, "old"}, FileType::kDirectory);
+      const ObjectId job = filesystem.make({top, "job"}, FileType::kDirectory);
+      const ObjectId file = filesystem.make({job, "log"}, FileType::kRegular);
+      filesystem.openForWriting(file);
+      sleepFor(100h);
+      backUp(site);
+      filesystem.write(file);
+      filesystem.rename({kRoot, "old"}, {kRoot, "new"});
+      if (ByteView(rule).ends_with("fresh"))
+        filesystem.rename({job, "log"}, {filesystem.make({top, "fresh"}, FileType::kDirectory), "log"});
+      site.parameters.excludes = {rule};
+      sleepFor(1h);
+      EXPECT_EQ(backUp(site).info.files, 1);
+    });
   }
 }
 

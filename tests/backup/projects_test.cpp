@@ -98,6 +98,8 @@ class Season {
     std::string flaw = checkSums(site_.repository, info, rows) + oracle_->check(rows, projects);
     if (flaw.empty()) flaw = oracle_->checkRestores(rows, projects, lostPartsOf(site_.repository, info, projects));
     if (flaw.empty() && !is_short && !has_errors_) flaw = checkEarned(projects, began);
+    if (flaw.empty() && last_) flaw = checkChanges(last_->first, rows, last_->second, projects);
+    last_.emplace(rows, projects);
     return flaw;
   }
 
@@ -119,6 +121,7 @@ class Season {
   const bool has_long_turn_;
   std::map<std::pair<Time, ObjectId>, std::set<Time>> turns_;  // by look and project
   std::optional<ProjectOracle> oracle_;
+  std::optional<std::pair<SnapshotRows, std::vector<Project>>> last_;
   bool has_errors_ = false;
 };
 
@@ -149,7 +152,7 @@ TEST(Projects, KeepBothGradesAndTheirSums) {
   }
 }
 
-// journal/bugs/a-name-missed-by-an-old-path.md
+// journal/bugs/changing-trees/a-name-missed-by-an-old-path.md
 TEST(Projects, ANameThatWasSeenTonightOutweighsAMissByAnOldPath) {
   EXPECT_EQ(runSeason(933013476, [](ProjectRow&, const SnapshotInfo&) {}), "");
 }
@@ -170,7 +173,9 @@ TEST(Projects, TheOracleObjectsToGradesThatWereNotEarned) {
       {"is not there", [](ProjectRow& row, const SnapshotInfo& info) { row.saved = info.time(); }},
       {"lacks its contents", [](ProjectRow& row, const SnapshotInfo& info) { row.saved = info.finished; }},
       {"fits no instant", [](ProjectRow& row, const SnapshotInfo&) { row.proved = row.saved.has_value(); }},
-      {"is not proved", [](ProjectRow& row, const SnapshotInfo& info) { row.proved &= info.unproved == 0; }}};
+      {"is not proved", [](ProjectRow& row, const SnapshotInfo& info) { row.proved &= info.unproved == 0; }},
+      {"changed files", [](ProjectRow& row, const SnapshotInfo&) { row.changed = 0; }},
+      {"as removed", [](ProjectRow& row, const SnapshotInfo&) { row.removed = 0; }}};
   for (const auto& [objection, mistake] : mistakes) {
     uint64_t seed = 0;
     while (seed < 500 && runSeason(seed, mistake).find(objection) == std::string::npos) ++seed;
@@ -228,6 +233,8 @@ TEST(Projects, TheLastTaskReadsLittleOfALargeTable) {
       uint64_t postings = 0;
       uint64_t fetched = 0;
       site.before_stage = [&](const Stage& stage) {
+        // A first backup writes each directory's row once.
+        EXPECT_LE(rowCount(tableOf(stage.tables, inputOf(kNewSumsTable))), directories.size());
         if (decode<BackupState>(stage.state).cursor.row != "seal/packs") return;
         postings += rowCount(tableOf(stage.tables, inputOf(kPostingsTable)));
         fetched = rowCount(tableOf(stage.tables, kTopSumsTable));
@@ -310,9 +317,10 @@ TEST(Projects, OneThatPausesIsProvedByAPinOfItsOwn) {
     EXPECT_EQ(stateOf(rowOf(site, info, "steady")), ProjectState::kProved);
     EXPECT_EQ(stateOf(rowOf(site, info, "quiet")), ProjectState::kProved);
     EXPECT_EQ(stateOf(rowOf(site, info, "frantic")), ProjectState::kSaved);
-    const Note restless{.reason = Note::kUnproved, .id = steady};
+    const Note still_changing{.reason = Note::kUnproved, .id = steady};
     EXPECT_THAT(SnapshotRows(site.repository, info).notes, testing::Contains(testing::Field(&Note::id, steady)));
-    EXPECT_THAT(std::string(lackOf(restless).meaning), testing::HasSubstr("except from a project that is proved"));
+    EXPECT_THAT(std::string(lackOf(still_changing).meaning),
+                testing::HasSubstr("except from a project that is proved"));
     EXPECT_EQ(oracle.check(SnapshotRows(site.repository, info), readProjects(site.repository, info)), "");
   });
 }

@@ -86,6 +86,38 @@ TEST_P(MountsWithIds, AMovedNameOfAFileThatHadTwoLinksIsStoredOnce) {
   }
 }
 
+// It moves to and fro during the passes, and once more while its names are looked up. Just before, its file loses or
+// gains a second link.
+TEST_P(MountsWithIds, ANameOfALinkedFileThatMovesBetweenTwoLookupsIsStoredOnce) {
+  for (int seed = 0; seed < 400; ++seed) {
+    onSite(seed, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const bool gains = seed >= 200;
+      std::array<Place, 2> places;
+      for (int i = 0; i < 2; ++i) places.at(i) = {makeFiles(filesystem, {kRoot, std::to_string(i)}, 0), "moved"};
+      const ObjectId file = filesystem.make(places[0], FileType::kRegular);
+      if (!gains) filesystem.link(file, {kRoot, "other"});
+      site.make_source = [&](MemoryFilesystem& mounted) { return makeMountedSource(mounted, GetParam()); };
+      std::optional<int> calls_left;
+      site.before_stage = [&](const Stage& stage) {
+        if (stage.name != "settling" || calls_left) return;
+        if (gains) filesystem.link(file, {kRoot, "other"});
+        if (!gains) filesystem.remove({kRoot, "other"});
+        calls_left = seed % 20;
+      };
+      filesystem.before_call = [&](std::string_view) {
+        if (calls_left ? (*calls_left)-- != 0 : filesystem.random() % 2 == 0) return;
+        filesystem.rename(places[0], places[1]);
+        std::swap(places[0], places[1]);
+      };
+      const SnapshotInfo info = site.backUp().info;
+      const std::set<Place> stored = SnapshotRows(site.repository, info).backlinks[file];
+      EXPECT_LE(std::ranges::count(stored, "moved", &Place::name), 1);
+      // It may have dodged every listing, or every reading.
+      EXPECT_TRUE(!stored.empty() || info.skipped > 0 || info.verdict != Verdict::kComplete);
+    });
+  }
+}
+
 TEST(Mounts, AChangedFileThatOnlyAPassMeetsIsRead) {
   onSite(5, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId closed = makeFiles(filesystem, {kRoot, "closed"}, 1);

@@ -119,7 +119,7 @@ TEST(ReusedId, ADirectoryThatBecomesAFileLosesItsEntries) {
   });
 }
 
-TEST(Reread, AFullRunGoesOnOwingWhatAnErrorHasHidden) {
+TEST(Reread, AFullRunGoesOnLeavingOutstandingWhatAnErrorHasHidden) {
   for (unsigned each = 0; each < 4; ++each) {
     onSite(each, {.logged = each < 2}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       const ObjectId lab = makeFiles(filesystem, {kRoot, "lab"}, 3);

@@ -13,9 +13,9 @@ constexpr int64_t kHour = 3600;
 constexpr Duration kWeek = 168h;
 
 // Such is the state from which a summary is printed if the run has published, and its record was not seen closed.
-TEST(Rota, AStateThatWasRebuiltFromItsSnapshotKnowsOfNoLook) {
+TEST(RescanSchedule, AStateThatWasRebuiltFromItsSnapshotKnowsOfNoLook) {
   for (const BackupMode mode : {BackupMode::kLog, BackupMode::kList}) {
-    EXPECT_EQ(rotaAfter(BackupState{.mode = mode}).oldestReview(), std::nullopt);
+    EXPECT_EQ(rescanScheduleAfter(BackupState{.mode = mode}).oldestReview(), std::nullopt);
   }
 }
 
@@ -25,20 +25,20 @@ std::vector<ObjectId> evenCuts(const std::vector<uint64_t>& ids, size_t parts) {
   return cuts;
 }
 
-Rota evenRota(Time time) {
-  Rota rota = Rota::allAt(time);
+RescanSchedule evenRescanSchedule(Time time) {
+  RescanSchedule rescan_schedule = RescanSchedule::allAt(time);
   std::vector<uint64_t> ids(kStretches);
   std::iota(ids.begin(), ids.end(), 1);
-  rota.recut(evenCuts(ids, kStretches));
-  return rota;
+  rescan_schedule.recut(evenCuts(ids, kStretches));
+  return rescan_schedule;
 }
 
 // Each day a twentieth of the ids is born at one of four servers, and a run of as many dies.
-TEST(Rota, NoLookGrowsOlderThanThePeriodWhileIdsComeAndGo) {
+TEST(RescanSchedule, NoLookGrowsOlderThanThePeriodWhileIdsComeAndGo) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::mt19937_64 random(seed);
     Time now{1000 * kHour};
-    Rota rota = Rota::allAt(now);
+    RescanSchedule rescan_schedule = RescanSchedule::allAt(now);
     std::map<uint64_t, Time> looks;
     uint64_t serial = 0;
     while (looks.size() < 4000) looks[(random() % 4) << 32 | ++serial] = now;
@@ -48,14 +48,15 @@ TEST(Rota, NoLookGrowsOlderThanThePeriodWhileIdsComeAndGo) {
       looks.erase(dead, std::next(dead, 200));
       for (const uint64_t server = random() % 4; looks.size() < 4000;) looks[server << 32 | ++serial] = now;
       const auto ids = std::views::keys(looks);
-      rota.recut(evenCuts({ids.begin(), ids.end()}, 256));
-      EXPECT_LT(rota.stretches.size(), 2 * 256);
-      rota.advance(rota.due(kWeek, now), now);
+      rescan_schedule.recut(evenCuts({ids.begin(), ids.end()}, 256));
+      EXPECT_LT(rescan_schedule.stretches.size(), 2 * 256);
+      rescan_schedule.advance(rescan_schedule.due(kWeek, now), now);
       size_t looked = 0;
       for (auto& [id, look] : looks) {
-        const auto next = std::ranges::upper_bound(rota.stretches, ObjectId{1, id}, {}, &Rota::Stretch::from);
+        const auto next =
+            std::ranges::upper_bound(rescan_schedule.stretches, ObjectId{1, id}, {}, &RescanSchedule::Stretch::from);
         if (std::prev(next)->looked == now) look = now, ++looked;
-        ASSERT_LE(rota.oldestReview(), look);
+        ASSERT_LE(rescan_schedule.oldestReview(), look);
         ASSERT_LE(now.seconds + 28 * kHour - look.seconds, 168 * kHour) << seed << ", night " << night;
       }
       EXPECT_LT(looked, 4000 / 3) << seed << ", night " << night;
@@ -63,42 +64,43 @@ TEST(Rota, NoLookGrowsOlderThanThePeriodWhileIdsComeAndGo) {
   }
 }
 
-TEST(Rota, EachShareIsSpreadOverTheServers) {
+TEST(RescanSchedule, EachShareIsSpreadOverTheServers) {
   constexpr size_t kServers = 16;
   Time now{1000 * kHour};
-  Rota rota = evenRota(now);
+  RescanSchedule rescan_schedule = evenRescanSchedule(now);
   for (int night = 0; night < 30; ++night) {
     now.seconds += 24 * kHour;
-    const Rota::Share share = rota.due(kWeek, now);
+    const RescanSchedule::Share share = rescan_schedule.due(kWeek, now);
     std::array<size_t, kServers> load{};
     for (const uint32_t place : share) ++load.at(place * kServers / kStretches);
     EXPECT_LE(std::ranges::max(load) * kServers, share.size() * 5 / 4) << night;
-    rota.advance(share, now);
+    rescan_schedule.advance(share, now);
   }
 }
 
-TEST(Rota, AShareIsBoundedAtBothEnds) {
-  const Rota rota = evenRota({kHour});
-  EXPECT_FALSE(rota.owesShare(kWeek, {kHour + 60}));
-  EXPECT_EQ(rota.due(kWeek, {1000 * kHour}).size(), rota.due(kWeek, {73 * kHour}).size());
-  EXPECT_EQ(rota.due(24h, {24 * kHour}).size(), kStretches);
-  EXPECT_FALSE(rota.owesShare(0s, {1000 * kHour}));
-  EXPECT_TRUE(rota.owesShare(kWeek, {0}));
+TEST(RescanSchedule, AShareIsBoundedAtBothEnds) {
+  const RescanSchedule rescan_schedule = evenRescanSchedule({kHour});
+  EXPECT_FALSE(rescan_schedule.needsShare(kWeek, {kHour + 60}));
+  EXPECT_EQ(rescan_schedule.due(kWeek, {1000 * kHour}).size(), rescan_schedule.due(kWeek, {73 * kHour}).size());
+  EXPECT_EQ(rescan_schedule.due(24h, {24 * kHour}).size(), kStretches);
+  EXPECT_FALSE(rescan_schedule.needsShare(0s, {1000 * kHour}));
+  EXPECT_TRUE(rescan_schedule.needsShare(kWeek, {0}));
 }
 
-TEST(Rota, OneLookInFourIsExactAndNoneIsOlderThanFourPeriods) {
+TEST(RescanSchedule, OneLookInFourIsExactAndNoneIsOlderThanFourPeriods) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
     std::mt19937_64 random(seed);
     Time now{1000 * kHour};
-    RollingState state{evenRota(now)};
+    RollingState state{evenRescanSchedule(now)};
     std::vector<ObjectId> cuts;
-    for (const Rota::Stretch& stretch : state.rota.stretches | std::views::drop(1)) cuts.push_back(stretch.from);
+    for (const RescanSchedule::Stretch& stretch : state.rescan_schedule.stretches | std::views::drop(1))
+      cuts.push_back(stretch.from);
     size_t looks = 0;
     size_t by_status = 0;
     for (int night = 0; night < 100; ++night) {
       now.seconds += (20 + random() % 9) * kHour;
       state.recut(cuts);
-      state.due = state.rota.due(kWeek, now);
+      state.due = state.rescan_schedule.due(kWeek, now);
       state.chooseByStatus(kWeek, now);
       state.advance(state.due, now);
       looks += state.due.size();
@@ -222,7 +224,7 @@ TEST(Rolling, FindsAWriteThatMovesNoTimeWithinFourPeriods) {
 }
 
 // A client has written files, and has not come back after the servers' restart.
-TEST(Rolling, StillOwesItsCheckAfterAShortNightWhoseClockWasBehind) {
+TEST(Rolling, StillNeedsItsCheckAfterAShortNightWhoseClockWasBehind) {
   onSite(1, {.misses_opens = true, .logs_only_closes = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     site.parameters.rescan_seconds = 1000 * kHour;
     const auto pass = [&](Duration time) {
@@ -326,7 +328,7 @@ TEST(Rolling, AfterADeadlineHasCutTheSweepTheNextShareGoesInParts) {
       std::set<std::string> rows;
       night.run([&] {
         rows.insert(night.row);
-        if (closes && night.row == "sweep") night.beginClosing();
+        if (closes && night.row == "sweep") night.beginWindDown();
       });
       EXPECT_TRUE(rows.contains(wanted)) << wanted;
     }
@@ -342,7 +344,7 @@ TEST(Rolling, FindsANameInADirectoryThatTheLastNightLeftPending) {
     Night night(site, {.begin = 0, .hurry = 0});
     EXPECT_EQ(night.run([] {}).verdict, Verdict::kIncomplete);
     unlogged(filesystem, [&] { filesystem.make({directory, "unlogged"}, FileType::kRegular); });
-    // So the refresh takes it before it is owed a listing.
+    // So the refresh takes it before it is outstanding a listing.
     filesystem.chgrp(directory);
     sleepFor(24h);
     EXPECT_GT(counter(site.backUp().counters, kMissedChangesCounter), 0);
@@ -389,7 +391,7 @@ std::string nightsWithMisses(uint64_t seed, ChurnRule omitted, uint64_t& mended)
         if (changes_left > 0 && random() % 8 == 0) --changes_left, filesystem.change(kEvenMix);
       });
       broken = oracle.check(site.repository, info);
-      const Rota earlier = readHandover(site.repository.load(std::exchange(last, info))).rota;
+      const RescanSchedule earlier = readHandover(site.repository.load(std::exchange(last, info))).rescan_schedule;
       if (broken.empty()) broken = misses.check(site.repository, earlier, info, oracle);
       mended += misses.mended();
     }

@@ -111,9 +111,9 @@ class Season {
 
   void backUp() {
     const uint64_t calls = draw(3) == 0 && !saved_.empty() ? 10 + draw(60) : UINT64_MAX;
-    const bool is_restless = draw(8) != 0;
+    const bool is_still_changing = draw(8) != 0;
     note(Night(*site_, {calls, calls}).run([&] {
-      if (is_restless) site_->filesystem.chgrp(kRoot);
+      if (is_still_changing) site_->filesystem.chgrp(kRoot);
     }));
   }
 

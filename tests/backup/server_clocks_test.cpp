@@ -25,6 +25,18 @@ TEST(ServerClocks, AMoveBetweenTheNightsOfARescanLeavesItUnprovedHoweverSlowTheC
   }
 }
 
+TEST(ServerClocks, AStillTreeWaitsForYoungStampsOnceAndAtMost35Seconds) {
+  for (const int64_t young : {5, 20, 1000}) {
+    onSite(1, kNoLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      filesystem.options.young_seconds = young;
+      for (int i = 0; i < 5; ++i) makeFiles(filesystem, {kRoot, fmt::format("d{}", i)}, 2);
+      const Instant began = now();
+      backUp(site);
+      EXPECT_NEAR(toSeconds(now() - began), std::min(young, int64_t{35}) + 1, 2) << young;
+    });
+  }
+}
+
 TEST(ServerClocks, ALogThatKnowsNoOpenFilesDatesNoSnapshotAfterTheStartOfItsWalk) {
   for (const bool persistent : {false, true}) {
     onSite(1, {.persistent = persistent}, [&](MemorySite& site, MemoryFilesystem& filesystem) {

@@ -9,16 +9,16 @@ bool isUnread(const SnapshotRows& rows, const std::vector<Bytes>& path) {
   return rows.at(path) && !rows.contents.contains(rows.at(path));
 }
 
-TEST(SetAside, ANameIsLookedAtThoughItsOwedFileTurnsUpElsewhere) {
+TEST(SetAside, ANameIsLookedAtThoughItsOutstandingFileTurnsUpElsewhere) {
   for (const Trust::Ids ids : {Trust::Ids::kStable, Trust::Ids::kOpenable}) {
-    int owed = 0;
+    int outstanding = 0;
     for (uint64_t calls = 0; calls < 30; ++calls) {
       onSite(calls, {.logged = false, .page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& fs) {
         const ObjectId logs = makeFiles(fs, {kRoot, "logs"}, 1);
         const ObjectId rotated = fs.at({logs, "0"});
         // Where listings tell ids, a file can get its name and stay unread.
         if (!isUnread({site.repository, Night(site, {.begin = calls}).run([] {})}, {"logs", "0"})) return;
-        ++owed;
+        ++outstanding;
         mount(site, ids);
         fs.rename({logs, "0"}, {logs, "1"});
         const ObjectId fresh = fs.make({logs, "0"}, FileType::kRegular);
@@ -31,7 +31,7 @@ TEST(SetAside, ANameIsLookedAtThoughItsOwedFileTurnsUpElsewhere) {
         EXPECT_EQ(info.files, 2);
       });
     }
-    EXPECT_GT(owed, 0);
+    EXPECT_GT(outstanding, 0);
   }
 }
 

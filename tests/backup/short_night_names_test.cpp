@@ -144,7 +144,7 @@ TEST(ShortNightNames, SavedDirectoriesThatHaveMovedAmongManyNewFilesDoNotWaitWit
     for (int file = 0; file < 100; ++file) filesystem.make({home, std::to_string(file)}, FileType::kRegular);
     Night night(site, {.begin = 100'000});
     const SnapshotInfo info = night.run([&] {
-      if (night.row == "catch-up/names") night.beginClosing();
+      if (night.row == "catch-up/names") night.beginWindDown();
     });
     EXPECT_EQ(info.verdict, Verdict::kIncomplete);
     const SnapshotRows rows(site.repository, info);

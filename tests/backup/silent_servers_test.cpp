@@ -63,7 +63,7 @@ void goThroughOutages(MemorySite& site, MemoryFilesystem& filesystem) {
   site.parameters.rescan = false;
   const SnapshotInfo next = backUp(site).info;
   const std::string reason = site.repository.load(next).facts.rescan_reason;
-  // Work that is owed goes before a rescan that was asked for.
+  // Work that is outstanding goes before a rescan that was asked for.
   EXPECT_TRUE(next.mode == BackupMode::kLog || (has_rescanned && reason.starts_with("--rescan was given"))) << reason;
 }
 

@@ -110,7 +110,7 @@ TEST(SurplusNames, ANightLosesTheLogThatHasTheMove) {
     const SnapshotInfo info = night.run([&] {
       if (night.row != "walk/damaged") return;
       filesystem.dropReaders(0);
-      night.beginClosing();
+      night.beginWindDown();
     });
     const SnapshotRows rows(site.repository, info);
     ASSERT_EQ(rows.backlinks.at(file).size(), 3);

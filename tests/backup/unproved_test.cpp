@@ -33,8 +33,8 @@ class Noting : public ForwardingProgram {
 
 TEST(Unproved, OutlivesItsDirectoryButNotItsNight) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
-    const ObjectId restless = makeFiles(filesystem, {kRoot, "a"}, 2);
-    const SnapshotInfo info = Noting({{.reason = Note::kUnproved, .id = restless},
+    const ObjectId still_changing = makeFiles(filesystem, {kRoot, "a"}, 2);
+    const SnapshotInfo info = Noting({{.reason = Note::kUnproved, .id = still_changing},
                                       {.reason = Note::kUnproved, .id = {9, 1}},
                                       {.reason = Note::kUnproved, .id = {9, 2}}})
                                   .run(site);
@@ -43,7 +43,7 @@ TEST(Unproved, OutlivesItsDirectoryButNotItsNight) {
     EXPECT_TRUE(info.isErrorFree());
     std::set<ObjectId> listed;
     for (const Note& note : SnapshotRows(site.repository, info).notes) listed.insert(note.id);
-    EXPECT_EQ(listed, (std::set{kRoot, restless}));
+    EXPECT_EQ(listed, (std::set{kRoot, still_changing}));
     EXPECT_EQ(backUp(site).info.unproved, 0);
   });
 }

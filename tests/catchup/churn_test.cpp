@@ -53,6 +53,8 @@ TEST(Churn, KeepsThemAmongHazards) { EXPECT_EQ(sweep(Hazards::kByLot, ChurnRule:
 
 TEST(Churn, KeepsThemWithFanotifysLog) { EXPECT_EQ(sweep(Hazards::kFanotify, ChurnRule::kNone), 0); }
 
+TEST(Churn, KeepsThemAfterEarlyCuts) { EXPECT_EQ(sweep(Hazards::kEarlyCuts, ChurnRule::kNone), 0); }
+
 TEST(Churn, KeepsThemWithLustresLogs) { EXPECT_EQ(sweep(Hazards::kLustre, ChurnRule::kNone), 0); }
 
 struct Omission {

@@ -302,6 +302,31 @@ TEST(Guard, ABusyDaysRecordsAreReadWhileTheFirstSecondPasses) {
   });
 }
 
+void logABusyDay(Project& project) {
+  const ObjectId file = project.scene.fill(project.other, 1)[0];
+  for (int write = 0; write < 2500; ++write) project.filesystem.write(file);
+}
+
+TEST(Guard, ANightDoesNotWaitWhileTheLogStandsStill) {
+  play([](Scene& scene, MemoryFilesystem&) {
+    Project project(scene, false);
+    logABusyDay(project);
+    const Instant began = now();
+    EXPECT_TRUE(project.isSavedIn(scene.rows(BackupMode::kLog)));
+    EXPECT_LT(now() - began, 500ms);
+  });
+}
+
+TEST(Guard, EarlyCutsAreTakenAgainIfAnythingIsLate) {
+  play([](Scene& scene, MemoryFilesystem&) {
+    Project project(scene, false);
+    logABusyDay(project);
+    const SnapshotRows rows = project.night(hide);
+    EXPECT_EQ(rows.at({"closed", "project", "sub", "file"}), project.file);
+    EXPECT_TRUE(project.isSavedIn(rows));
+  });
+}
+
 TEST(Guard, AWriteThroughAnOlderHandleShowsByItsCloseAndItsTime) {
   for (const bool is_lustre : {false, true}) {
     play([&](Scene& scene, MemoryFilesystem& filesystem) {

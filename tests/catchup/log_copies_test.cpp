@@ -14,7 +14,7 @@ void copyInRivalry(uint64_t seed) {
   const std::unique_ptr<Source> source = makeMemorySource(fs);
   SegmentCache cache(*site.store, site.repository.sealer());
   Services services{randomName(), site.repository.sealer(), cache};
-  ClosingSource closing(*source);
+  WindDownSource closing(*source);
   BackupContext context(site.repository, closing, services, site.parameters);
   source->changeLog()->enroll(site.parameters.reader);
   Logs logs(context, {.logs = source->changeLog()->logs(), .reader = context.parameters.reader});

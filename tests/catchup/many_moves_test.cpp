@@ -14,6 +14,11 @@ void renameTwice(Scene& scene, const std::vector<Place>& places) {
   };
   renameAll("", "x");
   scene.during("refreshing", [renameAll] { renameAll("x", "y"); });
+  // Cuts from the run's first second would be taken again, and then no move would be late.
+  scene.before_stage = [change = scene.before_stage](const Stage& stage) {
+    if (stage.name == "reading logs") sleepFor(1s);
+    change(stage);
+  };
 }
 
 // Of many directories that move late: side by side, or `nested` in one another.

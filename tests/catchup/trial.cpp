@@ -1,5 +1,6 @@
 #include "catchup/trial.h"
 
+#include "backup/catchup/catch_up.h"
 #include "backup/catchup/tasks.h"
 #include "base/driver.h"
 #include "support/memory_lustre.h"
@@ -30,7 +31,10 @@ class Trial {
     // These logs leave nothing out, so a rolling rescan must find no gap. It takes no draw from the other hazards.
     if (hazards != Hazards::kNone && seed % 3 == 0) site_.parameters.rescan_seconds = seed % 2 == 0 ? 1 : 4 * 3600;
     if (hazards == Hazards::kLustre) becomeLustre(seed);
+    if (hazards == Hazards::kEarlyCuts) cutEarly();
   }
+
+  ~Trial() { leastReadAhead() = usual_read_ahead_; }
 
   std::string run(ChurnRule omitted, Counters& tally) {
     MemoryFilesystem& filesystem = site_.filesystem;
@@ -92,6 +96,15 @@ class Trial {
     migrate_ = oneOf({0., 0., 1., 6.});
   }
 
+  void cutEarly() {
+    leastReadAhead() = 1;
+    site_.before_stage = [this](const Stage& stage) {
+      const auto state = decode<BackupState>(stage.state);
+      is_quiet_ &= state.cursor.row == "catch-up/read ahead" || state.cursor.row == "sweep";
+      early_cuts_ += state.cursor.row == "catch-up/read late" && state.catch_up.is_cut_early ? 1 : 0;
+    };
+  }
+
   // Some records of the day are lost. If none follows them, the next night has no log, so only a quiet one meets that.
   void passDay(bool before_quiet_night) {
     mix_.migrate = migrate_;
@@ -140,6 +153,7 @@ class Trial {
   // Calls that are in flight together reach the filesystem in any order.
   void pause(std::string_view call) {
     sleepFor(Duration(random_() % longest_call_.count()));
+    if (is_quiet_) return;
     MemoryFilesystem& filesystem = site_.filesystem;
     // Most of the rules are for changes that fall between the reads of one cut.
     const double rate = call == "end" && rate_ > 0 ? std::max(rate_, cut_rate_) : rate_;
@@ -158,7 +172,9 @@ class Trial {
       site_.parameters.has_deadline = number > 0 && rate_ > 0 && chance(0.5);
       site_.deadline = {.closes_at_once = site_.parameters.has_deadline};
     }
+    is_quiet_ = hazards_ == Hazards::kEarlyCuts;
     const MemorySite::Night night = site_.backUp();
+    if (early_cuts_ > 0) addCounters(tally, {{"early_cuts", std::exchange(early_cuts_, 0)}});
     if (night.log_is_behind) addCounters(tally, {{"logs_behind", 1}});
     addCounters(tally, {{"runs", 1},
                         {"changes", night.changes},
@@ -181,6 +197,7 @@ class Trial {
     return {};
   }
 
+  const uint64_t usual_read_ahead_ = leastReadAhead();
   std::mt19937_64 random_;
   Hazards hazards_;
   MemorySite site_;
@@ -195,6 +212,8 @@ class Trial {
   double cut_rate_ = oneOf<double>({0, 0.8, 0.9});
   bool new_rules_ = false;
   bool lists_open_files_ = false;
+  bool is_quiet_ = false;
+  uint64_t early_cuts_ = 0;
   int changes_ = 0;
   int errors_ = 0;
   int gaps_ = 0;

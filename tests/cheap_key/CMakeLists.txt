@@ -1,2 +1,5 @@
-add_executable(cheap_key main.cpp)
-target_link_libraries(cheap_key PRIVATE sheaf_repository)
+foreach(name init key)
+  add_executable(cheap_${name} ${name}.cpp)
+  target_link_libraries(cheap_${name} PRIVATE sheaf_repository)
+endforeach()
+add_dependencies(cheap_key cheap_init)

@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <iostream>
 #include <map>
+#include <optional>
 #include <sstream>
 #include <string>
 #include <string_view>
@@ -62,7 +63,7 @@ enum class State : uint8_t { kAsleep, kStuck, kBusy, kGone };
 class Thread {
  public:
   explicit Thread(const std::string& folder)
-      : folder_(folder), status_(folder + "/stat"), children_(folder + "/children") {}
+      : folder_(folder), status_(folder + "/stat"), runs_(folder + "/schedstat"), children_(folder + "/children") {}
 
   std::string children() const { return children_.read(); }
 
@@ -73,19 +74,31 @@ class Thread {
       blocked_since_ = 0;
       return letter == 'R' ? State::kBusy : State::kAsleep;
     }
-    // Who waits for another program waits for no disk. That one is watched itself. Only root may read a stack.
-    const std::string place = ProcFile(folder_ + "/wchan").read() + ProcFile(folder_ + "/stack").read();
-    for (const std::string_view word : {"fuse_", "request_wait_answer", "fanotify_handle_event", "d_alloc_parallel"}) {
-      if (place.find(word) != std::string::npos) return State::kAsleep;
-    }
+    // Who waits for another program waits for no disk. That one is watched itself.
+    if (waitsForProgram()) return State::kAsleep;
     const int64_t now = timeOf(CLOCK_MONOTONIC);
     if (blocked_since_ == 0) blocked_since_ = now;
     return now - blocked_since_ < kLongestDiskWait ? State::kBusy : State::kStuck;
   }
 
  private:
+  // Only root may read a stack. That costs much, so the answer stands until the thread has run again.
+  bool waitsForProgram() {
+    const std::string runs = runs_.read();
+    if (runs == runs_when_waiting_) return true;
+    const std::string place = ProcFile(folder_ + "/wchan").read() + ProcFile(folder_ + "/stack").read();
+    for (const std::string_view word : {"fuse_", "request_wait_answer", "fanotify_handle_event", "d_alloc_parallel"}) {
+      if (place.find(word) == std::string::npos) continue;
+      if (!runs.empty()) runs_when_waiting_ = runs;
+      return true;
+    }
+    return false;
+  }
+
   std::string folder_;
   ProcFile status_;
+  ProcFile runs_;
+  std::optional<std::string> runs_when_waiting_;
   ProcFile children_;
   int64_t blocked_since_ = 0;
 };

@@ -1,10 +1,10 @@
-// Jobs and walkers as fibers of one process, over real sockets, on a program that counts numbers.
+// Jobs and walkers as fibers of one process, on the virtual clock, with a program that counts numbers.
 
 #include "engine/job.h"
 
 #include <gtest/gtest.h>
-#include <sys/socket.h>
 
+#include "base/driver.h"
 #include "base/retry.h"
 #include "engine/deadline.h"
 #include "engine/link.h"
@@ -12,6 +12,7 @@
 #include "engine/survey.h"
 #include "engine/timing.h"
 #include "engine/walker.h"
+#include "support/memory_network.h"
 
 namespace sheaf {
 namespace {
@@ -138,13 +139,14 @@ class SlowStore : public Store {
   std::unique_ptr<Store> store_ = makeMemoryStore();
 };
 
+void simulate(const std::function<void()>& body) { runFibers(*makeVirtualDriver(1), body); }
+
 class FiberWalker : public Process {
  public:
-  explicit FiberWalker(const std::function<void(Stream&)>& body) {
-    std::array<int, 2> ends{};
-    socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data());
-    ours_ = socketStream(Descriptor(ends[0]));
-    fiber_.spawn([this, body, theirs = std::shared_ptr(socketStream(Descriptor(ends[1])))] {
+  FiberWalker(MemoryNetwork& network, const std::function<void(Stream&)>& body) {
+    std::shared_ptr<Stream> theirs;
+    std::tie(ours_, theirs) = network.makeStreams();
+    fiber_.spawn([this, body, theirs = std::move(theirs)] {
       try {
         body(*theirs);
       } catch (const Crash& crash) {
@@ -165,7 +167,7 @@ class JobTest : public testing::Test, public Host {
  protected:
   std::unique_ptr<Process> startWalker() override {
     ++walkers_started_;
-    return std::make_unique<FiberWalker>([this, crawls = new_walkers_crawl_](Stream& daemon) {
+    return std::make_unique<FiberWalker>(network_, [this, crawls = new_walkers_crawl_](Stream& daemon) {
       if (!garbage_.empty()) {
         daemon.write(std::exchange(garbage_, {}));
         Signal().wait();
@@ -191,7 +193,7 @@ class JobTest : public testing::Test, public Host {
             [&] { runWalker(daemon, *store_, sealer_, factory(probe)); }});
     });
   }
-  Network& network() override { return tcpNetwork(); }
+  Network& network() override { return network_; }
   void notify(const Notice& notice) override {
     notices_.push_back(notice);
     notified_.notifyAll();
@@ -204,11 +206,16 @@ class JobTest : public testing::Test, public Host {
   }
   sheaf::Run open() { return openRun(workspace_, "count", "count", encode(all_)); }
   std::unique_ptr<Job> makeJob(bool watches, Duration checkpoint_interval = 5ms) {
-    const JobOptions options{randomName(),  3,       "127.0.0.1:0",
-                             {"127.0.0.1"}, watches, static_cast<uint64_t>(checkpoint_interval / 1ms)};
+    const JobOptions options{fmt::format("job {}", ++jobs_made_),
+                             3,
+                             "127.0.0.1:0",
+                             {"127.0.0.1"},
+                             watches,
+                             static_cast<uint64_t>(checkpoint_interval / 1ms)};
     return std::make_unique<Job>(workspace_, open(), options, *this, factory_);
   }
   size_t noticed(Notice::Kind kind) const { return std::ranges::count(notices_, kind, &Notice::kind); }
+  const Notice& first(Notice::Kind kind) const { return *std::ranges::find(notices_, kind, &Notice::kind); }
 
   Counters finish(size_t jobs) {
     std::vector<std::unique_ptr<Job>> all;
@@ -223,11 +230,13 @@ class JobTest : public testing::Test, public Host {
     EXPECT_EQ(counter(counters, "sum"), kNumbers * (kNumbers - 1) / 2);
   }
 
+  MemoryNetwork network_;
   std::unique_ptr<SlowStore> store_ = std::make_unique<SlowStore>();
   std::unique_ptr<WatchedLedger> ledger_ = std::make_unique<WatchedLedger>();
   Sealer sealer_{{Bytes(32, 'k')}};
   Workspace workspace_{*store_, *ledger_, sealer_};
   Numbers all_{0, kNumbers};
+  size_t jobs_made_ = 0;
   size_t walkers_started_ = 0;
   bool new_walkers_crawl_ = false;
   uint64_t crawled_ = 0;  // the numbers that those have counted
@@ -243,7 +252,7 @@ class JobTest : public testing::Test, public Host {
 };
 
 TEST_F(JobTest, JobsStealAndCountEachNumberOnce) {
-  runFibers([&] {
+  simulate([&] {
     expectEachOnce(finish(4));
     EXPECT_GT(noticed(Notice::kSteal), 0U);
     EXPECT_TRUE(ledger_->list("shards/").empty());
@@ -261,7 +270,7 @@ TEST_F(JobTest, AJobTellsALedgerThatHasForgottenItsRunFromALaterRun) {
     }
     return std::string();
   };
-  runFibers([&] {
+  simulate([&] {
     EXPECT_TRUE(failureAfter([&] { forgetRun(workspace_, "count"); }).starts_with("the ledger no longer knows"));
     const auto beginAnother = [&] {
       abortRun(workspace_, "count");
@@ -277,7 +286,7 @@ TEST_F(JobTest, AJobTellsALedgerThatHasForgottenItsRunFromALaterRun) {
 
 // As when another job finds that an old ledger shows a published run as open, just after this one's lead has asked.
 TEST_F(JobTest, AJobThatMissesAnObjectOfItsRunAsksWhetherTheRunHasEnded) {
-  runFibers([&] {
+  simulate([&] {
     factory_ = [&](const std::string&, ByteView, Services&) -> std::unique_ptr<Program> {
       ledger_->after_get = [&] { abortRun(workspace_, "count"); };
       fail(Fault::kNotFound, "an object of runs/ is missing from the store");
@@ -287,11 +296,11 @@ TEST_F(JobTest, AJobThatMissesAnObjectOfItsRunAsksWhetherTheRunHasEnded) {
 }
 
 TEST_F(JobTest, ShardMergesOnlySegmentsThatAreInTheStore) {
-  runFibers([&] { expectEachOnce(finish(1)); });
+  simulate([&] { expectEachOnce(finish(1)); });
 }
 
 TEST_F(JobTest, MergedSegmentsAreRemovedDuringTheRun) {
-  runFibers([&] {
+  simulate([&] {
     const Counters counters = finish(1);
     uint64_t left = 0;
     store_->list("segments/", [&](const Store::Entry&) { ++left; });
@@ -301,7 +310,7 @@ TEST_F(JobTest, MergedSegmentsAreRemovedDuringTheRun) {
 
 TEST_F(JobTest, TaskThatKillsWalkersIsHalvedDownToItsEntry) {
   poison_ = 777;
-  runFibers([&] {
+  simulate([&] {
     const Counters counters = finish(1);
     EXPECT_EQ(counter(counters, "salvaged"), 777U);
     EXPECT_EQ(counter(counters, "files"), kNumbers - 1);
@@ -311,7 +320,7 @@ TEST_F(JobTest, TaskThatKillsWalkersIsHalvedDownToItsEntry) {
 TEST_F(JobTest, KillsCountAgainstATaskUnlessAServerIsDown) {
   all_.to = 64;
   poison_ = 7;
-  runFibers([&] {
+  simulate([&] {
     for (const bool has_outage : {false, true}) {
       has_outage_ = has_outage;
       kills_left_ = 250;
@@ -325,7 +334,7 @@ TEST_F(JobTest, KillsCountAgainstATaskUnlessAServerIsDown) {
 TEST_F(JobTest, WindingDownReplacesAWalkerThatIsHeldUp) {
   all_.forbids_zero = true;
   first_task_ = 1h;
-  runFibers([&] {
+  simulate([&] {
     changeDeadline(workspace_, open().id, [](Deadline& deadline) { deadline.closes_at_once = true; });
     expectEachOnce(finish(1));
     EXPECT_EQ(walkers_started_, 4U);
@@ -334,7 +343,7 @@ TEST_F(JobTest, WindingDownReplacesAWalkerThatIsHeldUp) {
 }
 
 TEST_F(JobTest, WindingDownLeavesAWalkerItsLongTask) {
-  runFibers([&] {
+  simulate([&] {
     gate_closed_ = true;
     race({[&] { expectEachOnce(finish(1)); },
           [&] {
@@ -352,16 +361,15 @@ TEST_F(JobTest, WindingDownLeavesAWalkerItsLongTask) {
 
 TEST_F(JobTest, GarbledFrameCostsOnlyThatWalker) {
   garbage_ = Bytes("\x01\xff\xff\xff\xff", 5) + Bytes(20, 'x');
-  runFibers([&] {
+  simulate([&] {
     expectEachOnce(finish(1));
     ASSERT_EQ(noticed(Notice::kWarning), 1U);
-    EXPECT_NE(std::ranges::find(notices_, Notice::kWarning, &Notice::kind)->message.find("over the limit"),
-              Bytes::npos);
+    EXPECT_NE(first(Notice::kWarning).message.find("over the limit"), Bytes::npos);
   });
 }
 
 TEST_F(JobTest, KilledJobLeavesWhatWasAcknowledged) {
-  runFibers([&] {
+  simulate([&] {
     const auto saved = [&] { return notices_.empty() ? 0 : counter(notices_.back().counters, "files"); };
     race({[&] { makeJob(true)->run(); }, [&] { notified_.await([&] { return saved() > 0; }); }});
     ASSERT_TRUE(findRun(workspace_, "count")->live());
@@ -372,7 +380,7 @@ TEST_F(JobTest, KilledJobLeavesWhatWasAcknowledged) {
 }
 
 TEST_F(JobTest, CheckpointThatIsMissingForAMomentIsLookedForAgain) {
-  runFibers([&] {
+  simulate([&] {
     race({[&] { makeJob(true)->run(); }, [&] { notified_.await([&] { return noticed(Notice::kCheckpoint) > 0; }); }});
     const auto run = open();
     store_->denied_once =
@@ -383,7 +391,7 @@ TEST_F(JobTest, CheckpointThatIsMissingForAMomentIsLookedForAgain) {
 }
 
 TEST_F(JobTest, SmallPlansAndCheckpointsAreNotReadBack) {
-  runFibers([&] {
+  simulate([&] {
     expectEachOnce(finish(1));
     EXPECT_EQ(store_->reads_of_runs, 0U);
   });
@@ -391,12 +399,12 @@ TEST_F(JobTest, SmallPlansAndCheckpointsAreNotReadBack) {
 
 TEST_F(JobTest, NobodyWaitsForASlowUpload) {
   store_->next_delay = 24h;
-  runFibers([&] { expectEachOnce(finish(3)); });
+  simulate([&] { expectEachOnce(finish(3)); });
 }
 
 TEST_F(JobTest, StopDoesNotWaitForTheStore) {
   store_->next_delay = 24h;
-  runFibers([&] {
+  simulate([&] {
     const std::unique_ptr<Job> job = makeJob(true);
     Group running;
     running.spawn([&] { EXPECT_FALSE(job->run()); });
@@ -409,7 +417,7 @@ TEST_F(JobTest, StopDoesNotWaitForTheStore) {
 
 TEST_F(JobTest, NobodyWaitsForASlowTask) {
   first_task_ = 24h;
-  runFibers([&] {
+  simulate([&] {
     expectEachOnce(finish(3));
     EXPECT_EQ(noticed(Notice::kWarning), 0U) << "it ended only because the walker was replaced as stuck";
   });
@@ -418,7 +426,7 @@ TEST_F(JobTest, NobodyWaitsForASlowTask) {
 TEST_F(JobTest, NobodyWaitsForAJobThatCommitsOftenAndCrawls) {
   all_.chain = true;
   new_walkers_crawl_ = true;
-  runFibers([&] {
+  simulate([&] {
     const std::unique_ptr<Job> crawler = makeJob(true);
     Group running;
     running.spawn([&] { crawler->run(); });
@@ -429,11 +437,26 @@ TEST_F(JobTest, NobodyWaitsForAJobThatCommitsOftenAndCrawls) {
     expectEachOnce(findRun(workspace_, "count")->counters);
     EXPECT_LT(crawled_, kNumbers / 2);
     EXPECT_GT(noticed(Notice::kSlow), 0U);
+    ASSERT_EQ(noticed(Notice::kTakeover), 1U);
+    EXPECT_EQ(first(Notice::kTakeover).job, "job 1");
+  });
+}
+
+TEST_F(JobTest, ATakeoverNamesAHolderThatHasNotCommitted) {
+  simulate([&] {
+    const std::unique_ptr<Job> survivor = makeJob(true);
+    Group running;
+    running.spawn([&] { survivor->run(); });
+    notified_.await([&] { return noticed(Notice::kCheckpoint) > 0; });
+    gate_closed_ = true;
+    race({[&] { makeJob(false, 24h)->run(); }, [&] { sleepFor(1s); }});
+    notified_.await([&] { return noticed(Notice::kTakeover) > 0; });
+    EXPECT_EQ(first(Notice::kTakeover).job, "job 2");
   });
 }
 
 TEST_F(JobTest, LostJobsShardIsTakenUpWhileAllOthersAreBusy) {
-  runFibers([&] {
+  simulate([&] {
     const auto shards = [&](Notice::Kind kind, size_t from) {
       std::set<std::string> ids;
       for (size_t i = from; i < notices_.size(); ++i) {

@@ -12,42 +12,74 @@ namespace {
 constexpr Meter kSlow = meterOfServer(0);
 constexpr Meter kQuick = meterOfServer(1);
 constexpr size_t kTasksOfEach = 200;
+constexpr size_t kLargeTaskBytes = 256 * kKiB;
 
 struct DeafDaemon final : Stream {
   size_t read(char* /*out*/, size_t /*capacity*/) override { return 0; }
   void write(ByteView /*bytes*/) override {}
 };
 
-// Each task makes one call, to the server that its state names.
+struct Calls {
+  Meter server = 0;
+  Bytes padding;
+};
+
+constexpr uint8_t kSpawned = 1;
+Meter meterOf(const Task& task) { return task.kind == kSpawned ? kSlow : decode<Calls>(task.state).server; }
+
+// Each task makes one call, to its server.
 class Calling final : public Program {
  public:
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override { stage.last = true; }
   std::unique_ptr<Worker> makeWorker(const Stage& /*stage*/, ObjectSink& /*sink*/) override {
-    return std::make_unique<Caller>(answered);
+    return std::make_unique<Caller>(*this);
   }
 
+  size_t width = 32;
+  bool foresees = true;  // the server of a task
+  size_t padding = 0;
+  std::optional<Task> first;
+  Duration slow_call = 10ms;
+  Duration slow_refuses_for{};
+  Duration spawned_fail_for{};
+  std::optional<Meter> spawning;  // each task for this server spawns a large one for the slow
+  size_t most_spawned = 0;        // that waited at once
   std::vector<Meter> answered;
+  size_t most_at_slow = 0;
 
  private:
   struct Caller final : Worker {
-    explicit Caller(std::vector<Meter>& answered) : answered(answered) {}
-    size_t width() const override { return 32; }
+    explicit Caller(Calling& program) : program(program) {}
+    size_t width() const override { return program.width; }
     Throttle* throttle() override { return &windows; }
-    Meter serverOf(const Task& task) const override { return decode<Meter>(task.state); }
-    void run(const Task& task, Step& /*step*/) override {
-      const auto call = [] { sleepFor(10ms); };
-      windows.window(serverOf(task)).run([](const auto& timed) { timed(); }, call);
-      answered.push_back(serverOf(task));
+    Meter serverOf(const Task& task) const override { return program.foresees ? meterOf(task) : kByteMeter; }
+    void run(const Task& task, Step& step) override {
+      const Meter server = meterOf(task);
+      if (server == kSlow && now() < began + program.slow_refuses_for) fail(Fault::kUnavailable, "it is down");
+      if (task.kind == kSpawned && now() < began + program.spawned_fail_for) fail(Fault::kUnavailable, "it is down");
+      const auto call = [&] {
+        program.most_at_slow = std::max(program.most_at_slow, windows.window(kSlow).inFlight());
+        sleepFor(server == kSlow ? program.slow_call : 10ms);
+      };
+      windows.window(server).run([](const auto& timed) { timed(); }, call);
+      program.answered.push_back(server);
+      if (task.kind == kSpawned) --spawned;
+      if (task.kind == kSpawned || server != program.spawning) return;
+      step.spawn(makeTask(kSpawned, Bytes(kLargeTaskBytes, 'x')));
+      program.most_spawned = std::max(program.most_spawned, ++spawned);
     }
 
-    std::vector<Meter>& answered;
+    Calling& program;
     Throttle windows;
+    const Instant began = now();
+    size_t spawned = 0;
   };
 };
 
-TEST(TaskRunner, PassesOverTheTasksOfAServerThatLagsAndDoesThemLater) {
-  runFibers(*makeVirtualDriver(1), [] {
+// Runs so many tasks for each server in turn, for a minute.
+void runInTurn(Calling& program, std::vector<WindowShare> windows) {
+  runFibers(*makeVirtualDriver(1), [&] {
     const std::unique_ptr<Store> store = makeMemoryStore();
     Sealer sealer{{Bytes(32, 'k')}};
     SegmentCache cache(*store, sealer);
@@ -55,20 +87,75 @@ TEST(TaskRunner, PassesOverTheTasksOfAServerThatLagsAndDoesThemLater) {
     DeafDaemon stream;
     DaemonConnection daemon{FrameStream(stream), SharedBufferPool()};
     daemon.setup.report_interval_ms = 1000;
-    Calling program;
     TaskRunner runner(daemon, program, services, {});
 
-    // The slow server takes one call at a time.
-    WalkerOrder order{.windows = {{}, {}, {.holds = false}}};
+    WalkerOrder order{.windows = std::move(windows)};
     for (uint64_t i = 0; i < 2 * kTasksOfEach; ++i)
-      order.tasks.push_back({2 * i + 1, makeTask(0, i % 2 == 0 ? kSlow : kQuick)});
+      order.tasks.push_back({2 * i + 1, makeTask(0, Calls{i % 2 == 0 ? kSlow : kQuick, Bytes(program.padding, 0)})});
+    if (program.first) order.tasks.push_back({4 * kTasksOfEach + 1, *program.first});
     runner.obey(std::move(order));
     race({[&] { runner.run(); }, [] { sleepFor(1min); }});
-
-    ASSERT_EQ(program.answered.size(), 2 * kTasksOfEach);
-    const auto early = std::span(program.answered).first(kTasksOfEach + kTasksOfEach / 2);
-    EXPECT_EQ(std::ranges::count(early, kQuick), kTasksOfEach);
   });
+}
+
+WindowShare shareOf(uint64_t requests) { return {.requests = requests * static_cast<uint64_t>(WindowShare::kUnit)}; }
+
+TEST(TaskRunner, PassesOverTheTasksOfAServerThatLagsAndDoesThemLater) {
+  Calling program;
+  runInTurn(program, {{}, shareOf(1), {.holds = false}});
+  ASSERT_EQ(program.answered.size(), 2 * kTasksOfEach);
+  const auto early = std::span(program.answered).first(kTasksOfEach + kTasksOfEach / 2);
+  EXPECT_EQ(std::ranges::count(early, kQuick), kTasksOfEach);
+}
+
+TEST(TaskRunner, LargeTasksDoNotHeapUpForAServerThatLagsOrIsDown) {
+  for (const bool is_down : {false, true}) {
+    Calling program;
+    program.spawning = kQuick;
+    program.slow_refuses_for = is_down ? 30s : 0s;
+    runInTurn(program, {{}, is_down ? WindowShare{.holds = false} : shareOf(1), {.holds = false}});
+    EXPECT_EQ(program.answered.size(), 3 * kTasksOfEach) << is_down;
+    EXPECT_LE(program.most_spawned * kLargeTaskBytes, 8 * kMiB + 2 * program.width * kLargeTaskBytes) << is_down;
+  }
+}
+
+// The rolling rescan's case: the tasks that were passed over are those that spawn.
+TEST(TaskRunner, LargeTasksDoNotHeapUpWhileOneServerLagsAndAnotherIsDown) {
+  Calling program;
+  program.spawning = kSlow;
+  program.spawned_fail_for = 30s;
+  runInTurn(program, {{}, shareOf(1), {.holds = false}});
+  EXPECT_EQ(program.answered.size(), 3 * kTasksOfEach);
+  EXPECT_LE(program.most_spawned * kLargeTaskBytes, 8 * kMiB + 2 * program.width * kLargeTaskBytes);
+}
+
+TEST(TaskRunner, SmallTasksGoOnInALongQueueWhileALargeOneWaitsForItsServer) {
+  Calling program;
+  program.spawned_fail_for = 24h;
+  program.padding = 32 * kKiB;
+  program.first = makeTask(kSpawned, Bytes(kLargeTaskBytes, 'x'));
+  runInTurn(program, {{}, {.holds = false}, {.holds = false}});
+  EXPECT_EQ(program.answered.size(), 2 * kTasksOfEach);
+}
+
+TEST(TaskRunner, TasksThatMeetAStalledServerMakeWayAndSendItNoMore) {
+  Calling program;
+  program.foresees = false;
+  program.slow_call = 700ms;
+  runInTurn(program, {{}, shareOf(2), shareOf(2)});
+  EXPECT_EQ(std::ranges::count(program.answered, kQuick), kTasksOfEach);
+  EXPECT_LT(std::ranges::count(program.answered, kSlow), kTasksOfEach);
+  EXPECT_EQ(std::ranges::count(std::span(program.answered).first(kTasksOfEach * 5 / 4), kQuick), kTasksOfEach);
+  EXPECT_LE(program.most_at_slow, 4U) << "its window, and as many that seem to hang";
+}
+
+TEST(TaskRunner, OnlySoManyTasksWaitForAServerThatIsDown) {
+  Calling program;
+  program.foresees = false;
+  program.slow_call = 24h;
+  program.width = 8;
+  runInTurn(program, {{}, shareOf(2), shareOf(2)});
+  EXPECT_LE(program.answered.size(), 10 * program.width);
 }
 
 }  // namespace

@@ -1,205 +1,12 @@
-// The real windows, their relay and their control, on a fake clock, against a server of a few slots.
-
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <cmath>
 #include <random>
 
-#include "base/driver.h"
-#include "engine/allowance.h"
-#include "engine/run_clock.h"
+#include "window_site.h"
 
-namespace sheaf {
+namespace sheaf::window_site {
 namespace {
-
-constexpr Meter kServer = meterOfServer(0);
-
-struct Scene {
-  size_t walkers = 16;
-  size_t wanted = 256;  // requests of all walkers at once
-  double load = 0.5;    // the users' share of the capacity. They all arrive once the run has warmed up.
-  bool surges = false;  // or they are there from the start, with 1.6 and 0.4 times that for a second each
-  size_t slots = 9;
-  Duration service = 1500us;
-  Duration network = 50us;  // the walkers' least round trip. It is up to twice that, and now and then ten times.
-  int64_t spells = 23;      // of 40 ms. It is ten times in one of so many.
-  Duration gusts{};         // a further delay of up to so much, which changes every 70 ms
-  Pace pace = Pace::kUsual;
-  bool mounted = false;  // a call then makes three requests, and each waits as long again on its own machine
-  bool has_counters = true;
-  Duration skew{};      // of each further machine's clock, after the lead has told it the time
-  Duration lateness{};  // a starved server stands still for up to so long, again and again
-  // Soon after the start and until then, requests take half as long again with no queue, as new directories do.
-  Duration slow_opening{};
-  // From the users' arrival on:
-  int slowdown = 1;
-  size_t hung_calls = 0;
-  Duration store{};  // a walker waits so long after each request
-  Duration warm_up = 4s;
-  Duration measured = 6s;
-  uint64_t seed = 1;
-};
-
-struct Seen {
-  Duration users_p99{};
-  double share = 0;   // of what the users leave
-  double window = 0;  // at the end
-};
-
-double uniform() { return static_cast<double>(randomNumber() >> 11) * 0x1p-53; }
-Duration times(Duration span, double factor) { return std::chrono::duration_cast<Duration>(span * factor); }
-
-class Site {
- public:
-  explicit Site(const Scene& scene) : scene_(scene), walkers_(scene.walkers), slots_(scene.slots) {}
-
-  Seen run() {
-    Group fibers;
-    for (Walker& walker : walkers_) {
-      walker.end.notify = [] {};
-      relay_.add(walker.end);
-      walker.throttle.shareWindows(std::vector<WindowShare>(), scene_.pace == Pace::kGreedy);
-      if (scene_.mounted && scene_.has_counters) walker.throttle.countBy([this] { return counters_; });
-      fibers.spawn([this, &walker] { report(walker); });
-      for (size_t i = 0; i < 1 + scene_.wanted / scene_.walkers; ++i) fibers.spawn([this, &walker] { work(walker); });
-    }
-    fibers.spawn([this] { control(); });
-    if (scene_.lateness > 0s) fibers.spawn([this] { starve(); });
-    fibers.spawn([this] {
-      for (;; sleepFor(70ms)) gust_ = times(scene_.gusts, std::pow(uniform(), 3));
-    });
-    if (scene_.surges) fibers.spawn([this] { useServer(); });
-    sleepFor(scene_.warm_up);
-    is_warm_ = true;
-    walkers_served_ = 0;
-    delays_.clear();
-    if (!scene_.surges) fibers.spawn([this] { useServer(); });
-    sleepFor(scene_.measured);
-    std::ranges::sort(delays_);
-    const auto capacity = static_cast<double>(scene_.slots * scene_.measured / service());
-    return {delays_[delays_.size() * 99 / 100], walkers_served_ / (capacity - static_cast<double>(delays_.size())),
-            static_cast<double>(control_.share(1, 1).requests) / WindowShare::kUnit};
-  }
-
- private:
-  struct Walker {
-    Throttle throttle;
-    CreditRelay::Walker end;
-  };
-
-  Duration service() const { return scene_.service * (is_warm_ ? scene_.slowdown : 1); }
-
-  Duration book() {
-    Instant& free_at = slots_[next_slot_++ % slots_.size()];
-    free_at = std::max(free_at, now()) + service();
-    return free_at - now();
-  }
-
-  void ask() {
-    const Instant sent = now();
-    const bool stalled = now().time_since_epoch() / 40ms % scene_.spells == 0;
-    sleepFor(book() + scene_.network * (stalled ? 10 : 1) + times(scene_.network, uniform()) + gust_);
-    if (sent > began_ + 100ms && sent < began_ + scene_.slow_opening) sleepFor(scene_.service / 2);
-    if (now() < runs_again_at_) sleepFor(runs_again_at_ - now());
-    ++walkers_served_;
-    ++counters_.metadata[0].count;
-    counters_.metadata[0].time += now() - sent;
-  }
-
-  void call() {
-    if (is_warm_ && hung_++ < scene_.hung_calls) Signal().wait();
-    for (int i = 0; i < 3; ++i) {
-      ask();
-      sleepFor(times(scene_.service, 2 * uniform()));
-    }
-  }
-
-  void work(Walker& walker) {
-    Window& window = walker.throttle.window(kServer);
-    for (;; sleepFor(is_warm_ ? times(scene_.store, 2 * uniform()) : 0s)) {
-      if (scene_.mounted) {
-        const auto body = [this] { call(); };
-        window.run([](const auto& timed) { timed(); }, body);
-        continue;
-      }
-      window.awaitRoom(1);
-      window.noteSent();
-      const Instant sent = now();
-      ask();
-      window.noteAnswered(sent, now(), now() - sent);
-    }
-  }
-
-  void useServer() {
-    while (true) {
-      delays_.push_back(book());
-      const double surge = !scene_.surges ? 1 : now().time_since_epoch() / 1s % 2 == 0 ? 1.6 : 0.4;
-      sleepFor(times(service(), -std::log1p(-uniform()) / (surge * scene_.load * static_cast<double>(scene_.slots))));
-    }
-  }
-
-  void starve() {
-    while (true) {
-      runs_again_at_ = now() + times(scene_.lateness, std::pow(uniform(), 3));
-      sleepFor(runs_again_at_ - now() + times(scene_.lateness, uniform() / 2));
-    }
-  }
-
-  void report(Walker& walker) {
-    for (sleepFor(times(kWindowTick, uniform()));; sleepFor(walker.throttle.untilReport()))
-      relay_.hear(walker.end, walker.throttle.takeDelays());
-  }
-
-  // What it hears is a tick old.
-  void control() {
-    for (std::vector<Delays> heard(kServer + 1);; sleepFor(kWindowTick)) {
-      const Delays delays = std::exchange(heard, relay_.delays().take())[kServer];
-      heard.resize(kServer + 1);
-      control_.hear(delays);
-      control_.tick({scene_.pace, between({}, wallClock()), 4 * kWindowTick, 0, delays.walkers, delays.held_back});
-      WindowShare share = control_.share(delays.walkers, walkers_.size());
-      share.ranks = delays.walkers;
-      share.reads_counters = true;
-      relay_.shareWindows({share, share}, wallClock());
-      int64_t index = 0;
-      for (Walker& walker : walkers_) {
-        std::vector<WindowShare> shares = relay_.windowsOf(walker.end);
-        shares[kServer].clock_us += index++ * scene_.skew / 1us;
-        walker.throttle.shareWindows(std::move(shares));
-      }
-    }
-  }
-
-  Scene scene_;
-  Signal asked_;
-  CreditRelay relay_{asked_};
-  WindowControl control_;
-  std::deque<Walker> walkers_;
-  std::vector<Instant> slots_;
-  size_t next_slot_ = 0;
-  Instant began_ = now();
-  Instant runs_again_at_;
-  Duration gust_{};
-  ClientCounters counters_{std::vector<RoundTrips>(1)};
-  bool is_warm_ = false;
-  size_t hung_ = 0;
-  std::vector<Duration> delays_;
-  double walkers_served_ = 0;
-};
-
-Seen play(const Scene& scene) {
-  Seen seen;
-  runFibers(*makeVirtualDriver(scene.seed), [&] { seen = Site(scene).run(); });
-  return seen;
-}
-
-// The users' p99 over that without a run.
-double harm(Scene scene, const Seen& seen) {
-  scene.walkers = 0;
-  return toSeconds(seen.users_p99) / toSeconds(play(scene).users_p99);
-}
 
 TEST(Window, UsersHardlyNoticeAndMostOfWhatIsSpareIsTaken) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
@@ -212,7 +19,118 @@ TEST(Window, UsersHardlyNoticeAndMostOfWhatIsSpareIsTaken) {
                       .seed = seed};
     const Seen seen = play(scene);
     EXPECT_LT(harm(scene, seen), 3) << "seed " << seed;
-    EXPECT_GT(seen.share, scene.mounted ? 0.6 : 0.75) << "seed " << seed;
+    EXPECT_GT(seen.share, scene.mounted ? 0.75 : 0.85) << "seed " << seed;
+  }
+}
+
+TEST(Window, AnIdleServerIsKeptFull) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    std::mt19937_64 random(seed);
+    const Scene scene{.walkers = size_t{1} << random() % 6,
+                      .load = 0,
+                      .slots = 8 + random() % 56,
+                      .service = 1500us + random() % 6000 * 1us,
+                      .unevenness = 0.3 * static_cast<double>(random() % 3),
+                      .mounted = seed % 2 == 0,
+                      .warm_up = 2s,
+                      .measured = 3s,
+                      .seed = seed};
+    EXPECT_GT(play(scene).share, 0.9) << "seed " << seed;
+  }
+}
+
+TEST(Window, AQuickServerIsKeptFullAndItsUsersWaitUnderTwoMilliseconds) {
+  for (const auto& [slots, service] : {std::pair(32UL, 150us), std::pair(6UL, 80us), std::pair(12UL, 400us)}) {
+    const Seen seen =
+        play({.wanted = 1024, .load = 0.01, .slots = slots, .service = service, .warm_up = 1s, .measured = 500ms});
+    EXPECT_LT(seen.users_p99, 2ms) << slots << " slots";
+    EXPECT_GT(seen.share, 0.95) << slots << " slots";
+  }
+}
+
+TEST(Window, SeparateRunsTogetherAddLittleMoreThanOne) {
+  for (const bool mounted : {false, true}) {
+    const Scene scene{.runs = 3, .mounted = mounted, .warm_up = 6s};
+    const Seen seen = play(scene);
+    EXPECT_LT(harm(scene, seen), 3);
+    EXPECT_GT(seen.share, 0.75);
+  }
+}
+
+// As on 35 virtual machines, where the run's own packets double the round trip of servers that are nearly idle.
+TEST(Window, ANetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
+  Scene scene{.walkers = 32,
+              .wanted = 128,
+              .load = 0,
+              .slots = 32,
+              .service = 150us,
+              .network = 1500us,
+              .jitter = 0.65,
+              .crowds = true,
+              .measured = 2s};
+  for (; scene.seed <= 3; ++scene.seed) {
+    scene.pace = Pace::kGreedy;
+    const double most = play(scene).share;
+    scene.pace = Pace::kUsual;
+    EXPECT_GT(play(scene).share, 0.9 * most) << "seed " << scene.seed;
+  }
+}
+
+// Idle servers, whose round trips all take 6 ms whatever their windows. After 4 s, the first one's dips show half of
+// that, as when the other windows' dips unload the network. Returns its window 10 s later, over that before.
+double partLeftByMisleadingDips(size_t servers) {
+  constexpr double kDelayUs = 6000;
+  constexpr double kWanted = 1000;
+  std::vector<WindowControl> controls(servers);
+  const auto window_of = [&](const WindowControl& control) {
+    return std::min(static_cast<double>(control.share(1, 1).requests) / WindowShare::kUnit, kWanted);
+  };
+  const auto play_for = [&](Duration span, double part_in_dips) {
+    for (const Instant end = now() + span; now() < end; sleepFor(kWindowTick)) {
+      const Duration time = between({}, wallClock());
+      const WindowControl::Bases typical = WindowControl::typicalBases(controls);
+      for (WindowControl& control : controls) {
+        const double part = control.share(1, 1).partAt(time);
+        const double in_flight = window_of(control) * part;
+        const double delay_us = kDelayUs * (part < 1 && &control == &controls.front() ? part_in_dips : 1);
+        const double count = std::ceil(in_flight * (kWindowTick / 1us) / delay_us);
+        const double log = std::log(delay_us);
+        const auto sum = [count](double each) { return static_cast<uint64_t>(count * each * SliceSums::kUnit); };
+        const SliceSums sums{.slice = time / kWindowTick,
+                             .count = static_cast<uint64_t>(count),
+                             .log_sum = sum(log),
+                             .square_sum = sum(log * log + 0.3)};
+        control.hear({.slices = {sums}, .busy_us = static_cast<uint64_t>(count * delay_us), .walkers = 1});
+        control.tick({.time = time, .lag = 4 * kWindowTick, .walkers = 1, .held_back = 1, .typical = typical});
+      }
+    }
+    return window_of(controls.front());
+  };
+  double left = 0;
+  runFibers(*makeVirtualDriver(1), [&] {
+    EXPECT_EQ(play_for(4s, 1), kWanted);
+    left = play_for(10s, 0.5) / kWanted;
+  });
+  return left;
+}
+
+TEST(Window, MisleadingDipsLeaveWhatTheServerAnswersWithinTheAddedWait) { EXPECT_GT(partLeftByMisleadingDips(1), 0.1); }
+
+TEST(Window, MisleadingDipsTakeNothingFromAServerThatIsAsQuickAsTheOthers) {
+  EXPECT_GT(partLeftByMisleadingDips(3), 0.9);
+}
+
+TEST(Window, ACutThatDoesNotLowerTheDelayIsUndone) {
+  for (const Pace pace : {Pace::kUsual, Pace::kGreedy}) {
+    const Scene scene{.wanted = 512,
+                      .load = 0,
+                      .slots = 256,
+                      .network = 1ms,
+                      .pace = pace,
+                      .sickness = 80ms,
+                      .warm_up = 500ms,
+                      .measured = 20s};
+    EXPECT_GT(play(scene).share, 0.1);  // a window of 32 gets under 0.03
   }
 }
 
@@ -253,11 +171,15 @@ TEST(Window, AStartThatSlowerRequestsHaveEndedIsTakenUpAgain) {
   }
 }
 
-TEST(Window, AQuickServerIsKeptFullUnlessTheRunIsGentle) {
-  Scene scene{.load = 0.01, .slots = 2, .service = 400us, .warm_up = 2s, .measured = 2s};
-  EXPECT_GT(play(scene).share, 0.98);
+TEST(Window, AQuickServerOfFewSlotsIsKeptFull) {
+  EXPECT_GT(play({.load = 0.01, .slots = 2, .service = 400us, .warm_up = 2s, .measured = 2s}).share, 0.98);
+}
+
+TEST(Window, AGentleRunLeavesAQuickServerAShorterQueue) {
+  Scene scene{.load = 0.01, .slots = 8, .service = 150us, .warm_up = 1s, .measured = 1s};
+  const Duration usual = play(scene).users_p99;
   scene.pace = Pace::kGentle;
-  EXPECT_LT(play(scene).share, 0.95);
+  EXPECT_LT(play(scene).users_p99, usual / 2);
 }
 
 TEST(Window, TheStepsForADeadlineWinBackTheSpeed) {
@@ -320,7 +242,7 @@ TEST(Window, DoesNotGrowWhileTheRunWaitsForItsStore) {
   EXPECT_LT(play({.load = 0.03, .store = 500ms, .measured = 30s}).window, 100);
 }
 
-// As if each walker had been told another time. The swings then cancel out, and only the ceiling is left.
+// As if each walker had been told another time. The dips then fill each other, and only the ceiling is left.
 TEST(Window, WrongClocksDoNotLetItRunAway) {
   const Seen seen = play({.wanted = 2048, .skew = 57ms, .measured = 20s});
   EXPECT_LT(seen.users_p99, 60ms);
@@ -351,7 +273,7 @@ TEST(Window, WalkersGoByTheLeadsClockAsItsQuickestOrdersTellIt) {
   });
 }
 
-// The figures of journal/the-swinging-window.md.
+// One seed of the scenes in journal/a-short-queue.md, at each pace.
 TEST(Window, DISABLED_Figures) {
   const std::vector<std::pair<const char*, Scene>> scenes{
       {"half", {.walkers = 64}},
@@ -369,6 +291,10 @@ TEST(Window, DISABLED_Figures) {
       {"mount, wide", {.walkers = 64, .wanted = 1024, .slots = 64, .service = 6ms, .mounted = true}},
       {"mount, far", {.walkers = 64, .load = 0.25, .network = 3ms, .mounted = true}},
       {"no counters", {.walkers = 64, .mounted = true, .has_counters = false}},
+      {"heavy", {.walkers = 64, .load = 0.9}},
+      {"three runs", {.runs = 3}},
+      {"surges", {.wanted = 1024, .surges = true, .slots = 64, .service = 6ms}},
+      {"gusts", {.load = 0.25, .network = 10ms, .gusts = 30ms, .mounted = true, .warm_up = 15s}},
       {"starved", {.wanted = 1024, .load = 0.01, .lateness = 40ms}},
       {"skew", {.skew = 57ms}},
       {"slowed", {.load = 0.1, .slowdown = 10, .measured = 20s}},
@@ -386,4 +312,4 @@ TEST(Window, DISABLED_Figures) {
 }
 
 }  // namespace
-}  // namespace sheaf
+}  // namespace sheaf::window_site

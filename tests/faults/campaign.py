@@ -238,6 +238,7 @@ class Campaign:
         self.report("stale-ledger", {"passed": refused, "answers": [answer.stderr for answer in answers]})
         self.console("rebuild-ledger")
         self.backup([])
+        self.console("backup", self.source, *JOB)  # One under churn may have busy files, and then restores with 3.
         etcd.stop()
         self.restore([], alone=True)
 

@@ -98,7 +98,10 @@ def first_commit(record: list[Line], takeover: Line, fault: Line) -> float:
     later = (line for line in open_statuses(record) if line["asked"] > takeover["at"])
     owners = ((float(line["at"]), line["shards"].get(takeover["shard"])) for line in later)
     shown = next((at for at, job in owners if job and not job.startswith(fault["job"])), math.inf)
-    return min(shown, next_line(record, "checkpoint", takeover, "shard"))
+    # A speculative copy that wins has its checkpoint in the same instant as its takeover.
+    after = record[record.index(takeover):]
+    commits = (float(line["at"]) for line in of(after, "checkpoint") if line["shard"] == takeover["shard"])
+    return min(shown, next(commits, math.inf))
 
 
 def is_newer(record: list[Line], takeover: Line, fault: Line) -> bool:

@@ -2,7 +2,8 @@
 """Runs all of a site's commands side by side, under churn and faults, and holds their record against the promises.
 
 Three machines back up a simfs and a disk, in whole and in short nights. Beside that they restore every snapshot, forget
-with a class, prune, check, erase leavers, lock the bucket, and pull into a vault on tape. It needs root,
+with a class, prune, check, erase leavers, lock the bucket, pull into a vault on tape, roll targets back while their
+users work, and ask for the morning check and the bill. It needs root,
 PYTHONPATH=tests/system, and minio and etcd for `--store s3`. It leaves FOLDER/record.jsonl and FOLDER/logs, and ends as
 `storm_check.py --plant` does. A seed fixes what is drawn, but not when it falls.
 """
@@ -18,13 +19,16 @@ import sys
 import threading
 import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Callable
+from typing import Any, Callable
 
-from programs import BIN, Line, run
+from programs import BIN, Line, run, wait_until
 from storm_check import KEPT, judge
 from storm_files import CLASS, seconds
+from storm_reports import MAX_AGE_SECONDS
 from storm_site import Site
+from storm_targets import Round
 from storm_users import Users, inventory
 from tapes import Hsm
 
@@ -40,6 +44,7 @@ projects = {projects}
 keep-last = {kept_longer}
 """
 UNCAPPED = ("--max-ops", 0)
+MANNERS = [(), (), (), ("--greedy",), ("--no-greedy",)]
 TRIES = 5
 
 
@@ -66,6 +71,8 @@ class Storm:
         self.erased_in_origin: queue.Queue[tuple[str, int, list[str]]] = queue.Queue()
         self.locks: list[Line] = []
         self.listed: set[str] = set()  # the snapshots whose list of skipped entries is in the record
+        self.projects: dict[str, set[str]] = {}  # those with files, of each snapshot that has been restored
+        self.newest: dict[str, str] = {}  # of each source's among those
 
     def set_up(self) -> None:
         site = self.site
@@ -103,18 +110,19 @@ class Storm:
         for _ in range(TRIES):
             asked = ask("restore", snapshot, target, "--with-lost", "--no-layouts", *view, *recall)
             if asked["code"] in (0, 3):
-                site.note("restored", request=asked["number"], began=began, files=inventory(target))
+                site.note("restored", request=asked["number"], began=began, files=(files := inventory(target)))
+                self.projects[snapshot] = {file.path[:4] for file in files if file.path.startswith("p/p")}
             if asked["code"] in (0, 3) or "forgotten" in asked["said"]:
                 break
         shutil.rmtree(target, ignore_errors=True)
 
-    def night(self, name: str, *options: object) -> Line:
+    def night(self, name: str, *options: object, **more: Any) -> Line:
         period = "10min"
         if name == "sim" and self.chance.random() < 0.7:
             # Most of the tree is then due, and none of it is late.
             period = f"{int(0.6 * (time.time() - self.oldest_look)) + 3}s"
         asked = self.site.ask("backup", name, *self.configured, *self.always[name], "--checkpoint-interval", 0.3,
-                              "--rescan-every", period, *options, source=name)
+                              "--rescan-every", period, *options, *self.chance.choice(MANNERS), source=name, **more)
         for line in lines(asked, "summary"):
             if name == "sim" and line.get("oldest_look"):
                 self.oldest_look = seconds(line["oldest_look"])
@@ -122,7 +130,16 @@ class Storm:
             for words in (("snapshots",), ("projects", snapshot, "--all")):
                 any(self.site.ask(*words, snapshot=snapshot)["code"] in (0, 3) for _ in range(TRIES))
             self.restore(snapshot)
+            if snapshot in self.projects:
+                self.newest[name] = snapshot
         return asked
+
+    def night_in_an_outage(self, chance: random.Random, *options: object) -> Line:
+        with ThreadPoolExecutor(1) as thread:
+            with self.site.without_a_service(chance):
+                night = thread.submit(self.night, "sim", *options, *UNCAPPED, starts_in_an_outage=True)
+                time.sleep(chance.uniform(11, 15))
+            return night.result()
 
     def erase(self, name: str, leaver: int, paths: list[str], repo: str) -> bool:
         def erases(path: str) -> bool:
@@ -147,6 +164,8 @@ class Storm:
             if name == "sim" and chance.random() < 0.2:
                 with site.lasting("source"), site.without_a_server(chance):
                     asked = self.night(name, *kind, *UNCAPPED, "--stop-at", "30s")
+            elif name == "sim" and chance.random() < 0.15:
+                asked = self.night_in_an_outage(chance, *kind, *chance.choice([(), ("--stop-at", "60s")]))
             else:
                 paces = [*3 * [short], UNCAPPED, ("--max-ops", 1500)]
                 if name == "sim" and not kind:
@@ -202,6 +221,36 @@ class Storm:
             self.site.ask("check", *self.chance.choice([(), ("--read-data",)]), host="job1")
         self.site.calm.wait(3)
 
+    def roll_back(self, chance: random.Random, scratch: Path) -> None:
+        if not self.site.calm.wait(1) and self.newest:
+            name, this = chance.choice(sorted(self.newest)), Round(self.site, chance, scratch)
+            if this.fill(snapshot := self.newest[name], sorted(self.projects[snapshot])):
+                this.roll_back(self.newest[name])
+            this.clear()
+
+    def check_morning(self) -> None:
+        self.site.ask("status", "--check", *self.configured, "--max-age", f"{MAX_AGE_SECONDS}s")
+
+    def report(self) -> None:
+        self.check_morning()
+        self.site.ask("stats", *self.chance.choice([(), ("--by", "project"), ("--by", "project")]), host="job1")
+        self.site.calm.wait(3)
+
+    def report_when_calm(self) -> None:
+        """A backup that is killed must show as stopped, until the same command has finished it."""
+        site = self.site
+        with ThreadPoolExecutor(1) as thread:
+            thread.submit(self.night, "sim", "--rescan", "--max-ops", 30)
+            command = wait_until(lambda: site.commands_for("backup", "sim"), "the backup")[0]
+            command.wait_for("checkpoint")
+            site.crash(site.hosts.jobs)
+        site.note("abandoned", source="sim")
+        self.check_morning()
+        self.night("sim", "--rescan", *UNCAPPED)
+        self.check_morning()
+        site.ask("stats", "--by", "project", host="job1")
+        site.ask("stats", stored_bytes=site.stored_bytes())
+
     def lock(self) -> None:
         asked = self.site.ask("lock", "--for", "1h", "--inventories", self.site.work / "inventories", host="job2")
         if any("inventory" in line for line in lines(asked, "summary")):
@@ -248,12 +297,19 @@ class Storm:
         self.site.ask("join", self.chance.choice(list(self.sources)), "--wait", host=host)
         self.site.calm.wait(0.5)
 
+    def lend_to_restores(self, scratch: Path) -> None:
+        self.site.ask("join", "--wait", "--scratch", scratch)
+        self.site.calm.wait(0.5)
+
     def rage(self) -> None:
         site = self.site
-        parts: list[tuple[object, ...]] = [(self.upkeep,), (self.read_again,), (self.pull,)]
+        parts: list[tuple[object, ...]] = [(self.upkeep,), (self.read_again,), (self.pull,), (self.report,)]
         parts += [(self.hide_a_change,), (self.strike_sweep,)]
         parts += [(work, name) for work in (self.churn, self.nights) for name in self.sources]
         parts += [(self.lend, host) for host in site.hosts.jobs]
+        for scratch in (site.work / "scratch0", site.work / "scratch1"):
+            parts += [(self.roll_back, random.Random(f"{self.options.seed}{scratch.name}"), scratch),
+                      (self.lend_to_restores, scratch)]
         parts += [(self.lock,)] * bool(site.servers)
         threads = [threading.Thread(target=self.repeat, args=part, daemon=True) for part in parts]
         for thread in [*threads, threading.Thread(target=self.serve_recalls, daemon=True)]:
@@ -273,7 +329,9 @@ class Storm:
         for name in self.sources:
             site.note("recovered", source=name, code=next(
                 (0 for _ in range(4) if self.night(name, *UNCAPPED)["code"] == 0), 1))
+        self.night_in_an_outage(self.chance)
         self.upkeep()
+        self.report_when_calm()
         self.pull()
         for repo in site.places:
             site.ask("check", "--read-data", "--skip-offline", repo=repo)
@@ -312,7 +370,8 @@ def main() -> int:
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
     parser.add_argument("--seconds", type=int, default=240, help="of faults")
     parser.add_argument("--lull", type=float, default=6, help="the most seconds between two faults")
-    parser.add_argument("--store", choices=["dir", "s3"], default="dir")
+    parser.add_argument("--store", choices=["dir", "s3", "gates"], default="dir",
+                        help="gates: S3 behind three endpoints that are often late")
     parser.add_argument("--old", type=Path, metavar="DIR", help="the programs of release 0.4.0, for the first nights")
     options = parser.parse_args()
     isolate()
@@ -322,6 +381,7 @@ def main() -> int:
         storm.set_up()
         storm.rage()
         storm.clear_up()
+        storm.site.note("uploads", sent=[[*request, count] for request, count in storm.site.uploads.items()])
     return judge(options.folder / "record.jsonl", plants=True)
 
 

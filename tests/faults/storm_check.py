@@ -12,13 +12,16 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Iterator
 
+import storm_site_plants  # noqa: F401 (it adds to PLANTS)
 from programs import Line
-from storm_files import Files, History, seconds, start_of
+from storm_files import Files, History, lies_in, seconds, start_of
 from storm_plants import PLANTS
+from storm_reports import check_bills, check_mornings, summary_of
+from storm_target_check import check_targets
 from storm_users import Found
+from storm_waits import check_waits, night_of
 
 KEPT = 3
-UNREACHABLE = "out of reach|cannot use the"
 LOST_LEDGER = "rebuild-ledger`|rebuilding the ledger|ledger has lost the run|ledger.* is no longer the directory"
 NEVER = float("inf")
 
@@ -34,11 +37,9 @@ def has_concluded(asked: Line) -> bool:
 
 def has_ended(asked: Line) -> bool:
     """A deadline or a signal can come between a backup's publishing and its end. Its summary then has no stages."""
-    words = asked["words"]
-    if words[0] != "backup" or not has_concluded(asked):
+    if asked["words"][0] != "backup" or not has_concluded(asked):
         return has_concluded(asked)
-    night = float(words[words.index("--stop-at") + 1].rstrip("s")) if "--stop-at" in words else NEVER
-    was_cut = asked["struck"] or asked["ended"] - asked["began"] >= night
+    was_cut = asked["struck"] or asked["ended"] - asked["began"] >= night_of(asked)
     return not was_cut or all(line.get("stages") != 0 for line in asked["lines"] if line["type"] == "summary")
 
 
@@ -63,6 +64,7 @@ class Checker:
         self.histories = {source: History([line for line in changes if line["source"] == source])
                           for source in {line["source"] for line in changes}}
         self.calm = min((line["at"] for line in self.of["calm"]), default=NEVER)
+        self.fault_kinds = {fault["fault"] for fault in self.of["fault"]}
         self.only: Line | None = None  # the snapshot in which a fault is planted
 
     def as_owed(self, change: Line) -> Line:
@@ -99,6 +101,11 @@ class Checker:
         return any(fault["fault"] in kinds and fault["began"] < asked["ended"] and asked["began"] < fault["ended"] + 5
                    for fault in self.of["fault"])
 
+    def has_own_run(self, night: Line) -> bool:
+        earlier = [other for other in self.requests("backup")
+                   if other["source"] == night["source"] and other["ended"] < night["began"]]
+        return not may_be_open(earlier, night)
+
     def attempts(self, kind: str, erasure: Line) -> list[Line]:
         """The requests for a run that is in an erasure's way. Only a copy writes to the vault."""
         if (kind == "copy") != (erasure["repo"] == "vault"):
@@ -128,6 +135,10 @@ class Checker:
             return any(overlap(erasure, asked) for erasure in self.requests("erase", asked["repo"]))
         if says("restore", "has been forgotten") or says("skipped", "has been forgotten"):
             return bool(self.forgotten(asked["repo"]).get(asked["snapshot"], NEVER) < asked["ended"])
+        if found := says("join", r"snapshot (\w+) has been forgotten"):
+            return bool(self.forgotten("origin").get(found[1], NEVER) < asked["ended"])
+        if says("join", "the run was aborted") and "--scratch" in asked["words"]:
+            return any("--scratch" in abort["words"] and overlap(abort, asked) for abort in self.requests("abort"))
         if found := says("erase", r"snapshot (\w+) is held, and has some of it"):
             return self.may_be_held(found[1], asked)
         if found := says("erase", r"the run (extract|backup|copy)\S* is open"):
@@ -157,14 +168,13 @@ class Checker:
         said = asked["said"]
         return bool(asked.get("unchecked") or self.has_cause_to_refuse(asked)
                     or self.met(asked, "ledger") and re.search(LOST_LEDGER, said)
-                    or self.met(asked, "abort") and "abort" in said
-                    or self.met(asked, "cut", "server", "pause server", "pause") and re.search(UNREACHABLE, said))
+                    or self.met(asked, "abort") and "abort" in said)
 
     def endings(self) -> Iterator[str]:
         for asked in self.of["request"]:
             command, code, who = asked["words"][0], asked["code"], f"request {asked['number']} ({asked['words'][0]})"
             self.counts[f"{command} {'killed' if code < 0 else code}"] += 1
-            summary: Line = next((line for line in reversed(asked["lines"]) if line["type"] == "summary"), {})
+            summary = summary_of(asked)
             self.counts["nights with a sweep beside them"] += bool(asked.get("sweeps_beside"))
             self.counts["unlogged changes that a sweep found"] += summary.get("missed_changes") or 0
             if asked["left"] and command != "join":
@@ -263,9 +273,27 @@ class Checker:
 
     def told_of(self, snapshot: str, command: str) -> list[Line] | None:
         """A storm asks only once, in the repository from which it first restores the snapshot."""
-        return next(([line for line in asked["lines"] if "path" in line]
+        return next(([line for line in asked["lines"] if "path" in line and line["type"] != "mass_change"]
                      for repo in ("origin", "vault") for asked in self.requests(command, repo)
                      if asked["snapshot"] == snapshot and asked["code"] in (0, 3)), None)
+
+    def taken_for_deleted(self, snapshot: Line) -> set[int]:
+        """The files that have moved without a record, out of a directory that a night had yet to list again, and whose
+        turn has not come. That is a stated limit."""
+        found, history = set(), self.histories["sim"]
+        nights = [each for each in self.snapshots.values() if each["source"] == "sim" == snapshot["source"].partition(
+            ".")[0] and each["started"] < snapshot["started"]]
+        for move in self.unlogged:
+            if move["change"] == "move" and move["began"] < seconds(snapshot["finished"]) and (
+                    move["ended"] > start_of(snapshot)):
+                old = history.fixed_path(move["serial"], move["began"] - 1e-3, move["began"] - 1e-3) or ""
+                last = max((each["sequence"] for each in nights
+                            if each["verdict"] == "complete" and seconds(each["finished"]) < move["began"]), default=0)
+                if any(line["path"] not in ("", ".") and lies_in(old, line["path"])
+                       for each in nights if each["sequence"] > last
+                       for line in self.told_of(each["id"], "skipped") or ()):
+                    found.add(move["serial"])
+        return found
 
     def restores(self) -> Iterator[str]:
         first: dict[tuple[str, str], Files] = {}  # by source and start, which an extract shares with its snapshot
@@ -281,6 +309,7 @@ class Checker:
             self.counts[f"restores from the {place}"] += 1
             files = Files(self.histories[source], snapshot, [Found(*row) for row in restored["files"]],
                           self.erasable(asked, source), self.told_of(snapshot["id"], "skipped") or [], self.counts)
+            files.taken_for_deleted = self.taken_for_deleted(snapshot)
             began = self.numbered[asked["lock"]]["began"] if asked.get("lock") else restored["began"]
             erased = {serial for line in self.of["erased"] for serial in line["serials"]
                       if (line["repo"], line["source"]) == (asked["repo"], source) and line["at"] < began}
@@ -303,7 +332,8 @@ class Checker:
         self.counts.update(f"faults: {line['fault']}" for line in self.of["fault"])
         self.counts.update({kind: len(self.of[kind]) for kind in ("fault", "change", "erased")})
         self.counts["unlogged changes owed"] = sum(change["ended"] < NEVER for change in self.unlogged)
-        return itertools.chain(self.endings(), self.retention(), self.outages(), self.vault(), self.restores())
+        others = () if self.only else (check_waits(self), check_mornings(self), check_bills(self), check_targets(self))
+        return itertools.chain(self.endings(), self.retention(), self.outages(), self.vault(), *others, self.restores())
 
 
 def uncaught(text: str, true: list[str]) -> Iterator[str]:

@@ -91,6 +91,7 @@ class Files:
                  skipped: list[Line], counts: collections.Counter[str]) -> None:
         self.history, self.snapshot, self.files, self.erasable = history, snapshot, files, erasable
         self.skipped, self.counts = skipped, counts
+        self.taken_for_deleted: set[int] = set()
         self.start = start_of(snapshot)
         self.end, self.complete = seconds(snapshot["finished"]), snapshot["verdict"] == "complete"
         self.in_tree: dict[int, list[Found]] = collections.defaultdict(list)
@@ -105,7 +106,8 @@ class Files:
 
     def living(self, start: float) -> Iterator[tuple[int, list[Line]]]:
         return ((serial, self.history.states(serial, start, self.end)) for serial in self.history.files
-                if serial not in self.erasable and self.history.lived(serial, start, self.end))
+                if serial not in self.erasable and self.history.lived(serial, start, self.end)
+                and (self.in_tree[serial] or serial not in self.taken_for_deleted))
 
     def check_bytes(self, erased: set[int]) -> Iterator[str]:
         for file in self.files:
@@ -124,11 +126,15 @@ class Files:
         # So may be a directory that has left the class, if a part of it was not listed.
         ways = [line["path"].split("/") for line in earlier.skipped
                 if is_extract and line["reason"] in ("pending", "unlisted", "lookup_failed")]
-        members = self.history.directories_of_class(self.end) if ways else set()
+        # Or if `~lost` has files of it.
+        lost = {file for file in earlier.files if is_extract and lies_in(file.path, LOST)}
+        members = self.history.directories_of_class(self.end) if ways or lost else set()
         stale = {"/".join(way[:depth + 1]) for way in ways for depth, name in enumerate(way)
                  if name.partition("~")[0] in members}
         wanted |= {file for file in set(self.files) & set(earlier.files)
                    if any(lies_in(old_path(file.path), directory) for directory in stale)}
+        wanted |= {file for file in set(self.files) & lost
+                   if any(name.partition("~")[0] in members for name in old_path(file.path).split("/")[:-1])}
         erasable = self.erasable | earlier.erasable
         self.counts["extracts compared" if is_extract else "restores compared"] += 1
         if differing := sorted(file for file in wanted ^ set(self.files) if file.serial not in erasable):

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Callable
 
 from programs import Line
-from storm_files import seconds, start_of
+from storm_files import lies_in, seconds, start_of
 from storm_users import LINE_BYTES, Found, contents, inventory
 
 if TYPE_CHECKING:
@@ -42,6 +42,34 @@ def complete(checker: "Checker") -> tuple[list[Any], Found]:
 @brings("lost")
 def drop_a_file(checker: "Checker") -> None:
     complete(checker)
+
+
+@brings("lost")
+def drop_a_file_that_has_moved_without_a_record(checker: "Checker") -> None:
+    """Out of a directory that no night has skipped."""
+    _, file = restore_of(checker, lambda asked, snapshot: snapshot["source"] == "sim"
+                         and snapshot["verdict"] == "complete")
+    assert checker.only
+    changes = checker.histories["sim"].changes[file.serial]
+    changes.append({**changes[0], "change": "move", "name": "other", "began": start_of(checker.only) - 1e-3,
+                    "ended": float("inf")})
+    checker.unlogged.append(changes[-1])
+    for asked in checker.requests("skipped"):
+        asked["lines"] = [line for line in asked["lines"] if not lies_in(file.path, line.get("path") or "-")]
+
+
+@brings("lost")
+def drop_a_moved_file_after_its_turn(checker: "Checker") -> None:
+    """Out of a directory that earlier nights have skipped."""
+    file = restore_of(checker, lambda asked, snapshot: (snapshot["source"], snapshot["verdict"]) == ("sim", "complete")
+                      and snapshot["sequence"] > 2)[1]
+    assert checker.only
+    changes = checker.histories["sim"].changes[file.serial]
+    changes.append({**changes[0], "change": "move", "began": (then := changes[0]["ended"] + 1), "ended": then})
+    checker.unlogged.append(changes[-1])
+    for asked in checker.requests("skipped"):
+        if asked["snapshot"] != checker.only["id"]:
+            asked["lines"].append({"type": "skipped", "path": "p/p0", "reason": "unlisted"})
 
 
 @brings("project")

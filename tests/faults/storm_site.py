@@ -1,6 +1,7 @@
 """The machines and servers of a storm, each in a network namespace; what clients ask there; and the faults."""
 
 import argparse
+import collections
 import contextlib
 import itertools
 import json
@@ -11,17 +12,21 @@ import shutil
 import signal
 import threading
 import time
+import urllib.parse
 from pathlib import Path
 from typing import Any, Iterator, Sequence
 
 from cluster import Hosts
+from gates import WRITES, Gate, open_gate
 from mounts import Local, unmount
 from programs import BIN, PASSWORD, Background, Line, Simfs, run
 from servers import Etcd, Minio, Server
 
-WITH_JOBS = {"backup", "join", "restore", "prune", "check", "copy", "verify", "erase", "forget"}
+WITH_JOBS = {"backup", "join", "restore", "prune", "check", "copy", "verify", "erase", "forget", "stats"}
 MEMBERS = ["etcd0", "etcd1", "etcd2"]
+SIMFS_SERVERS = [f"{kind}{number}" for kind in ("mds", "oss") for number in range(3)]
 PATIENCE_SECONDS = 240
+LATE_SHARE = 0.005  # of all requests through the gates, beside what faults add
 
 
 def send(pids: Sequence[int], number: int) -> None:
@@ -45,6 +50,7 @@ class Site:
         self.calm = threading.Event()
         self.power = threading.Lock()  # no command starts without it
         self.source_up = threading.Lock()  # the users wait out an outage, so that their record is exact
+        self.target_up, self.servers_up = threading.Lock(), threading.Lock()
         self.running: dict[Background, tuple[str, tuple[object, ...]]] = {}  # with its host and words
         self.struck: set[Background] = set()
         self.work.mkdir()
@@ -57,33 +63,47 @@ class Site:
         self.places = {name: str(self.work / name) for name in ("origin", "vault")}
         self.ledger = str(self.work / "ledger")
         self.servers: dict[str, Server] = {}
-        if options.store == "s3":
-            self.start_servers(stack)
-        inside = ["nsenter", "--net=/run/netns/storm-source"]
-        self.simfs = Simfs(self.work / "simfs", "--host", hosts.address("source"), "--preset", "empty", "--mds", 3,
-                           "--oss", 3, prefix=inside)
-        stack.callback(self.simfs.stop)
-        self.mount = self.work / "mount"
-        self.mount.mkdir()
-        run(*inside, BIN / "simfs", "mount", self.simfs, self.mount)
-        stack.callback(unmount, self.mount)
+        self.gates: list[Gate] = []
+        self.uploads: collections.Counter[tuple[str, str]] = collections.Counter()  # parts and completions
+        if options.store != "dir":
+            self.start_servers(stack, gates=3 if options.store == "gates" else 0)
+        self.simfs, self.mount = self.start_simfs(stack, "simfs")
+        self.target, self.target_mount = self.start_simfs(stack, "target")
         self.disk = Local(self.work / "disk", self.chance.choice(["ext4", "xfs"]))
         stack.callback(self.disk.stop)
         stack.callback(self.crash, hosts.jobs)
 
-    def start_servers(self, stack: contextlib.ExitStack) -> None:
+    def start_simfs(self, stack: contextlib.ExitStack, name: str) -> tuple[Simfs, Path]:
+        inside, mount = ["nsenter", "--net=/run/netns/storm-source"], self.work / f"{name}-mount"
+        simfs = Simfs(self.work / name, "--host", self.hosts.address("source"), "--preset", "empty", "--mds", 3,
+                      "--oss", 3, prefix=inside)
+        stack.callback(simfs.stop)
+        mount.mkdir()
+        run(*inside, BIN / "simfs", "mount", simfs, mount)
+        stack.callback(unmount, mount)
+        return simfs, mount
+
+    def start_servers(self, stack: contextlib.ExitStack, gates: int) -> None:
         hosts = self.hosts
-        minio = Minio(self.work / "minio", hosts.address("store"), prefix=hosts.prefix("store"))
+        self.minio = minio = Minio(self.work / "minio", hosts.address("store"), prefix=hosts.prefix("store"))
         stack.callback(minio.stop)
         self.etcd = Etcd(self.work / "etcd", [hosts.address(name) for name in MEMBERS],
                          prefixes=[hosts.prefix(name) for name in MEMBERS])
         stack.callback(self.etcd.stop)
-        run(*hosts.prefix("store"), "curl", "-fsS", "--retry", 9, "-X", "PUT", "--aws-sigv4", "aws:amz:us-east-1:s3",
-            "-u", f"{minio.USER}:{minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-            "-H", "x-amz-bucket-object-lock-enabled: true", f"{minio.url}/locked")
+        self.ask_minio("", "-X", "PUT", "-H", "x-amz-bucket-object-lock-enabled: true")
         self.servers = {"store": minio, **dict(zip(MEMBERS, self.etcd.members))}
-        self.places["origin"], self.ledger = f"s3:{minio.url}/locked/origin", self.etcd.location
+        self.gates = [stack.enter_context(open_gate("storm-store", minio.address)) for _ in range(gates)]
+        for gate in self.gates:
+            gate.spoil_path = self.pass_gate
+        endpoints = ",".join(gate.address for gate in self.gates) or minio.address
+        self.places["origin"], self.ledger = f"s3:http://{endpoints}/locked/origin", self.etcd.location
         self.env |= minio.env
+
+    def pass_gate(self, method: str, path: str) -> None:
+        if "uploadId=" in path and method in WRITES:
+            self.uploads[method, path] += 1
+        if self.chance.random() < LATE_SHARE:
+            time.sleep(1)
 
     def note(self, kind: str, **fields: Any) -> None:
         with self.writing:
@@ -93,7 +113,8 @@ class Site:
         """One request, with all that came back. The code is negative if a signal ended it."""
         host, number = host or self.chance.choice(self.hosts.jobs), next(self.numbers)
         if words[0] in WITH_JOBS:
-            words += ("--jobs", self.chance.choice([1, 1, 2]), "--walkers", self.chance.choice([1, 2]))
+            words += ("--jobs", self.chance.choice([1, 1, 2]), "--walkers", self.chance.choice([1, 2]),
+                      "--listen", self.hosts.address(host))
         with self.power:
             began = time.time()
             command = Background([*self.hosts.prefix(host), self.program, "-r", self.places[repo], *words, "--json"],
@@ -115,6 +136,21 @@ class Site:
         self.note("request", **asked)
         return asked
 
+    def stored_bytes(self) -> int:
+        """Of the origin, by the store's own word."""
+        if not self.servers:
+            return sum(path.stat().st_size for path in Path(self.places["origin"]).rglob("*") if path.is_file())
+        total, after = 0, ""
+        while objects := re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)", self.ask_minio(
+                f"?list-type=2&prefix=origin%2F&start-after={urllib.parse.quote(after, safe='')}")):
+            total, after = total + sum(int(size) for _, size in objects), objects[-1][0]
+        return total
+
+    def ask_minio(self, query: str, *options: str) -> str:
+        return run(*self.hosts.prefix("store"), "curl", "-fsS", "--retry", 9, "--aws-sigv4", "aws:amz:us-east-1:s3",
+                   "-u", f"{Minio.USER}:{Minio.SECRET}", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", *options,
+                   f"{self.minio.url}/locked{query}").stdout
+
     def commands_on(self, hosts: Sequence[str]) -> list[Background]:
         return [command for command, (host, _) in list(self.running.items()) if host in hosts]
 
@@ -131,7 +167,9 @@ class Site:
 
     def strike(self, chance: random.Random) -> None:
         kinds = ["walker", "job", "command", "terminate", "machine", "pause", "cut", "source", "source"]
+        kinds += ["slow source", "slow machine", "busy source", "target"]
         kinds += ["server", "pause server"] if self.servers else []
+        kinds += ["late answers", "late answers", "late endpoint", "held writes"] if self.gates else []
         kind = chance.choice(2 * kinds + ["ledger", "log", "abort"])
         host, seconds = chance.choice(self.hosts.jobs), chance.uniform(1, 7) if chance.random() < 0.8 else 15
         here = self.commands_on([host])
@@ -147,6 +185,7 @@ class Site:
                         self.crash([host])
                         if chance.random() < 0.5:
                             shutil.rmtree(self.work / host, ignore_errors=True)
+                            self.note("cache lost", host=host)
                 case "pause":
                     pause([pid for command in here for pid in command.pids()], seconds)
                 case "cut":
@@ -157,12 +196,41 @@ class Site:
                 case "source":
                     with self.without_a_server(chance):
                         time.sleep(seconds)
+                case "target":
+                    with self.target_up, self.stopped(self.target, chance.choice(SIMFS_SERVERS)):
+                        time.sleep(seconds)
+                case "busy source":
+                    with self.source_up:
+                        self.set_source("--latency-us", "4000", "--slots", "2")
+                    run(*self.simfs.prefix, BIN / "simfs", "load", self.simfs, "--load", 0.6, "--seconds", seconds,
+                        code=None)
+                    with self.source_up:
+                        self.set_source("--latency-us", "150", "--slots", "32")
+                case "slow source":
+                    with self.source_up:
+                        name = f"mds{chance.randrange(3)}"
+                        self.set_source("--server", name, "--latency-us", "300000")
+                        time.sleep(seconds)
+                        self.set_source("--server", name, "--latency-us", "150")
+                case "slow machine":
+                    pids = [pid for command in here for pid in command.pids()]
+                    for _ in range(int(10 * seconds)):
+                        pause(pids, 0.09)
+                        time.sleep(0.01)
                 case "server":
-                    (server := chance.choice(list(self.servers.values()))).stop()
-                    time.sleep(seconds)
-                    server.start()
+                    with self.without_servers([chance.choice(list(self.servers))]):
+                        time.sleep(seconds)
                 case "pause server":
                     pause(chance.choice(list(self.servers.values())).background.pids(), seconds)
+                case "late answers":
+                    with contextlib.ExitStack() as late:
+                        for gate in self.gates:
+                            late.enter_context(gate.delaying(0.05, chance.uniform(1, 8)))
+                        time.sleep(2 * seconds)
+                case "late endpoint" | "held writes":
+                    rule = (0.5, ()) if kind == "late endpoint" else (20, WRITES)
+                    with chance.choice(self.gates).delaying(1, *rule):
+                        time.sleep(seconds)
                 case "log":
                     with self.source_up:
                         self.set_source("--drop-readers")
@@ -170,7 +238,8 @@ class Site:
                     self.ask("abort", f"backup-{chance.choice(['sim', 'disk'])}", *chance.choice([(), ("--keep",)]),
                              unchecked=True)
                 case "ledger":
-                    self.lose_ledger()
+                    with self.servers_up:
+                        self.lose_ledger()
 
     def set_source(self, *options: str) -> None:
         run(*self.simfs.prefix, BIN / "simfs", "set", self.simfs, *options)
@@ -220,11 +289,33 @@ class Site:
 
     @contextlib.contextmanager
     def without_a_server(self, chance: random.Random) -> Iterator[None]:
-        name = f"{chance.choice(['mds', 'oss'])}{chance.randrange(3)}"
-        with self.source_up:
-            run(*self.simfs.prefix, BIN / "simfs", "down", self.simfs.folder, name)
+        with self.source_up, self.stopped(self.simfs, chance.choice(SIMFS_SERVERS)):
             yield
-            run(*self.simfs.prefix, BIN / "simfs", "up", self.simfs.folder)
+
+    @contextlib.contextmanager
+    def stopped(self, simfs: Simfs, server: str) -> Iterator[None]:
+        run(*simfs.prefix, BIN / "simfs", "down", simfs.folder, server)
+        yield
+        run(*simfs.prefix, BIN / "simfs", "up", simfs.folder)
+
+    @contextlib.contextmanager
+    def without_servers(self, names: list[str]) -> Iterator[None]:
+        with self.servers_up:
+            for name in names:
+                self.servers[name].stop()
+            yield
+            for name in names:
+                self.servers[name].start()
+
+    @contextlib.contextmanager
+    def without_a_service(self, chance: random.Random) -> Iterator[None]:
+        """The store, a majority of the ledger, or the server of the simfs source's root."""
+        if self.servers and chance.random() < 0.7:
+            with self.lasting("server"), self.without_servers(chance.choice([["store"], MEMBERS[:2]])):
+                yield
+        else:
+            with self.lasting("source"), self.source_up, self.stopped(self.simfs, "mds0"):
+                yield
 
     def lose_ledger(self) -> None:
         """The runs live on for a moment. Then they are stopped, as the manual asks before a rebuild."""

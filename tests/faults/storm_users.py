@@ -32,9 +32,12 @@ def is_large(serial: int) -> bool:
     return serial % 250 == 0
 
 
+def size_of(serial: int) -> int:
+    return 9 << 19 if is_large(serial) else LINE_BYTES * (1 + serial * 37 % 900)
+
+
 def contents(serial: int, version: int) -> bytes:
-    lines = (9 << 19) // LINE_BYTES if is_large(serial) else 1 + serial * 37 % 900
-    return f"{serial:015d} {version:015d}\n".encode() * lines
+    return f"{serial:015d} {version:015d}\n".encode() * (size_of(serial) // LINE_BYTES)
 
 
 def mode_of(serial: int) -> int:

@@ -115,7 +115,7 @@ POSIX_TEST(Writers, MappingTearsNoCopy) {
   ::munmap(bytes, kFileBytes);
 }
 
-POSIX_TEST(Writers, RestlessMappingTearsNoCopy) {
+POSIX_TEST(Writers, StillChangingMappingTearsNoCopy) {
   char* bytes = map();
   startWriter(1us, [&](char value) { return std::memset(bytes, value, kFileBytes) != nullptr; });
   captureMany();

@@ -253,13 +253,13 @@ TEST(RestoreInto, ATaskThatWakesAfterTheEndMakesNoDirectory) {
                     });
 }
 
-// A stated limit, so this is expected to fail. The task is paused in each of its first calls in turn.
-TEST(RestoreInto, ACallThatIsUnderWayAtTheEndMakesNoDirectory) {
+// The task is paused in each of its first calls in turn.
+size_t directoriesMadeByCallsUnderWay(bool checks_fences) {
   size_t late_directories = 0;
   for (int paused_call = 1; paused_call <= 5; ++paused_call) {
     simulate([&] {
       Scene scene;
-      scene.target->how.veils = false;
+      scene.target->how = {.checks_fences = checks_fences};
       scene.make(kRoot, "d", FileType::kDirectory);
       scene.backUp();
       Signal ended;
@@ -281,6 +281,13 @@ TEST(RestoreInto, ACallThatIsUnderWayAtTheEndMakesNoDirectory) {
       late_directories += scene.namesIn().size();
     });
   }
+  return late_directories;
+}
+
+// On a mount it is a stated limit, so the second is expected to fail.
+TEST(RestoreInto, ACallThatIsUnderWayAtTheEndMakesNoDirectory) {
+  EXPECT_EQ(directoriesMadeByCallsUnderWay(/*checks_fences=*/true), 0);
+  const size_t late_directories = directoriesMadeByCallsUnderWay(/*checks_fences=*/false);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_directories, 0), "late_directories");
 }
 

@@ -87,7 +87,7 @@ class MemoryTarget final : public Target {
   // Those that were changed in the gap between a look at their last name and the move that replaced them.
   std::set<ObjectId> replaced_unseen;
   std::map<ObjectId, Object> objects{{kRoot, {.attributes = {.type = FileType::kDirectory, .mode = 0755}}}};
-  Habits how{.veils = true};
+  Habits how{.veils = true, .makes_files_in_veil = true};
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
   std::function<void(ObjectId)> after_read = [](ObjectId) {};
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
@@ -161,14 +161,26 @@ class MemoryTarget final : public Target {
       return found == self.children.end() ? nullptr : target_.open({found->second}, {});
     }
 
+    // Like simfs in about half of all restores.
+    std::vector<FoundStatus> statusesOf(std::span<const ByteView> names) override {
+      std::vector<FoundStatus> found;
+      for (const ByteView name : names) {
+        const std::unique_ptr<TargetObject> object = target_.ticks_ % 2 == 0 ? lookUp(name) : nullptr;
+        if (!object) return {};
+        found.push_back({object->handle().id, object->status()});
+      }
+      return found;
+    }
+
     void list(const std::function<bool(ByteView)>& visit) override {
       for (const auto& [name, id] : reach().children) {
         if (!visit(name)) return;
       }
     }
 
-    std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes, const Destination&) override {
+    std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes, const Destination& to) override {
       Object& self = reach();
+      requireSuccess(to.fence && find(to.fence) == nullptr ? ENOENT : 0);
       if (self.children.contains(spelling(self, name))) return nullptr;
       ++self.attributes.mtime.seconds;
       Attributes made{.type = attributes.type, .mode = attributes.mode};
@@ -220,22 +232,31 @@ class MemoryTarget final : public Target {
       return 0;
     }
 
-    std::unique_ptr<TargetObject> createBelow(const Handle& directory, ByteView name, uint32_t mode) override {
+    std::unique_ptr<TargetObject> createBelow(const Attributes& attributes, const Destination& to) override {
       target_.before_call();
-      Object* parent = below(handle_.id, directory.id);
-      if (parent == nullptr || parent->children.contains(spelling(*parent, name))) return nullptr;
+      const ObjectId directory = to.directory->handle().id;
+      Object* parent = behind(to.fence, directory);
+      if (parent == nullptr || parent->children.contains(spelling(*parent, to.name))) return nullptr;
       ++parent->attributes.mtime.seconds;
-      return target_.open({target_.add(directory.id, Bytes(name), {{.type = FileType::kRegular, .mode = mode}})}, {});
+      const ObjectId id =
+          target_.add(directory, Bytes(to.name), {{.type = FileType::kRegular, .mode = attributes.mode}});
+      return target_.open({id}, {});
     }
 
-    void removeBelow(const Handle& directory, ByteView name) override {
+    void removeBelow(ObjectId fence, const Handle& directory, ByteView name) override {
       target_.before_call();
-      const Object* parent = below(handle_.id, directory.id);
+      const Object* parent = behind(fence, directory.id);
       if (parent != nullptr && parent->children.contains(name) && !isDirectory(parent->children.find(name)->second))
         target_.erase(directory.id, name);
     }
 
    private:
+    // Like simfs it has only the fence, or like a mount only the path.
+    Object* behind(ObjectId fence, ObjectId directory) const {
+      if (!target_.how.checks_fences) return below(handle_.id, directory);
+      return find(fence) != nullptr ? find(directory) : nullptr;
+    }
+
     Object* below(ObjectId top, ObjectId id) const {
       for (std::vector<ObjectId> open{top}; !open.empty();) {
         Object* object = find(open.back());

@@ -23,12 +23,15 @@ class Repeating final : public Program {
  public:
   explicit Repeating(std::unique_ptr<Program> inner) : inner_(std::move(inner)) {}
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
-  void advance(Stage& stage) override { inner_->advance(stage); }
+  void advance(Stage& stage) override {
+    inner_->advance(stage);
+    if (!stage.tasks.empty()) after_planning(stage);
+  }
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
     before_stage(stage.name);
     Kept& kept = kept_.emplace_back(Kept{stage});
     kept.worker = inner_->makeWorker(kept.stage, sink);
-    return std::make_unique<RepeatingWorker>(kept);
+    return std::make_unique<RepeatingWorker>(*this, kept);
   }
 
   // As walkers do that wake long after the others have gone on.
@@ -43,6 +46,9 @@ class Repeating final : public Program {
   }
 
   std::function<void(const std::string& name)> before_stage = [](const std::string&) {};
+  std::function<void(const Stage&)> after_planning = [](const Stage&) {};
+  std::function<void(const Stage&, Duration)> after_task = [](const Stage&, Duration) {};
+  bool repeats_tasks = true;
 
  private:
   struct Kept {
@@ -52,15 +58,18 @@ class Repeating final : public Program {
   };
 
   struct RepeatingWorker final : Worker {
-    explicit RepeatingWorker(Kept& kept) : kept(kept) {}
+    RepeatingWorker(Repeating& program, Kept& kept) : program(program), kept(kept) {}
     size_t width() const override { return kept.worker->width(); }
     void run(const Task& task, Step& step) override {
       kept.tasks.push_back(task);
       Step lost(step.stamp());
-      if (randomNumber() % 3 == 0) kept.worker->run(task, lost);
+      if (randomNumber() % 3 == 0 && program.repeats_tasks) kept.worker->run(task, lost);
+      const Instant began = now();
       kept.worker->run(task, step);
+      program.after_task(kept.stage, now() - began);
     }
     void sync() override { kept.worker->sync(); }
+    Repeating& program;
     Kept& kept;
   };
 
@@ -90,6 +99,9 @@ struct Scene {
     removeEarlierStaging(*target, parameters);
     Repeating program(makeRestoreProgram(*repository, parameters, services, [&] { return target; }));
     program.before_stage = [&](const std::string& name) { before_stage(program, name); };
+    program.after_planning = after_planning;
+    program.after_task = after_task;
+    program.repeats_tasks = repeats_tasks;
     const Stage last = runLocally(program, selection.startStage(), services, *scratch);
     counters = last.counters;
     remarks.clear();
@@ -148,6 +160,9 @@ struct Scene {
   RestoreWishes wishes;
   Overwrite overwrite = Overwrite::kNever;
   std::function<void(Repeating&, const std::string& name)> before_stage = [](Repeating&, const std::string&) {};
+  std::function<void(const Stage&)> after_planning = [](const Stage&) {};
+  std::function<void(const Stage&, Duration)> after_task = [](const Stage&, Duration) {};
+  bool repeats_tasks = true;
   Counters counters;
   std::map<Bytes, std::string> causes;
   std::vector<std::pair<RestoreRemark::Kind, Bytes>> remarks;

@@ -49,9 +49,11 @@ TEST(Veil, NoNameInSightLeadsToWhatALossOfPowerWouldTake) {
   });
 }
 
-TEST(Veil, ATaskThatIsPausedInAnyCallChangesNothingAfterTheEnd) {
+void pauseInEachCall(const Target::Habits& how, const std::vector<Bytes>& order) {
   for (int paused_call = 1; paused_call <= 40; ++paused_call) {
     withTree([&](Scene& scene) {
+      scene.target->how = how;
+      scene.wishes.order = order;
       Signal ended;
       Group late;
       int calls = 0;
@@ -76,6 +78,105 @@ TEST(Veil, ATaskThatIsPausedInAnyCallChangesNothingAfterTheEnd) {
       EXPECT_GT(calls, paused_call);
     });
   }
+}
+
+TEST(Veil, ATaskThatIsPausedInAnyCallChangesNothingAfterTheEnd) {
+  for (const Target::Habits& how : {Target::Habits{.veils = true},
+                                    {.veils = true, .makes_files_in_veil = true},
+                                    {.veils = true, .makes_files_in_veil = true, .checks_fences = true}}) {
+    pauseInEachCall(how, {});
+    pauseInEachCall(how, {"top/d"});
+  }
+}
+
+TEST(Veil, ATaskThatWakesJustBeforeTheMoveRemovesNothing) {
+  withTree([](Scene& scene) {
+    int passes = 0;
+    scene.before_stage = [&](Repeating& program, const std::string& name) {
+      passes += name == "checking" ? 1 : 0;
+      if (name == "publishing") program.repeatLate("files");
+    };
+    scene.restore();
+    scene.expectEqual();
+    EXPECT_EQ(passes, 1);
+  });
+}
+
+// As a speculative copy does.
+TEST(Veil, AFileThatAnotherRunReplacesWhileItIsMadeIsNoFailure) {
+  withTree([](Scene& scene) {
+    bool replaced = false;
+    scene.target->before_call = [&] {
+      for (auto& [id, object] : scene.target->objects) {
+        if (!object.children.contains("0") || std::exchange(replaced, true)) continue;
+        scene.target->erase(id, "0");
+        scene.target->add(id, "0", {{.type = FileType::kRegular}});
+        return;
+      }
+    };
+    scene.repeats_tasks = false;
+    int passes = 0;
+    scene.before_stage = [&](Repeating&, const std::string& name) { passes += name == "checking" ? 1 : 0; };
+    scene.restore();
+    EXPECT_EQ(passes, 1);
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    scene.expectEqual();
+  });
+}
+
+TEST(Veil, EachListedPathAndEachNewTreeBesideItComesIntoSightWhole) {
+  withTree([](Scene& scene) {
+    const ObjectId top = scene.site.filesystem.at({kRoot, "top"});
+    const std::vector<std::vector<Bytes>> trees{{"top", "d"}, {"top", "next"}, {"top", "rest"}, {"other"}};
+    for (const std::vector<Bytes>& path : trees | std::views::drop(1)) {
+      const ObjectId directory = scene.make(path.size() > 1 ? top : kRoot, path.back(), FileType::kDirectory);
+      for (int i = 0; i < kFiles; ++i) scene.make(directory, std::to_string(i));
+    }
+    scene.backUp();
+    scene.wishes.order = {"top/d", "top/next"};
+    std::vector<Bytes> seen;
+    scene.target->before_call = [&] {
+      for (const std::vector<Bytes>& path : trees) {
+        if (!scene.at({}).children.contains(path.front())) continue;
+        if (path.size() > 1 && !scene.at({"top"}).children.contains(path.back())) continue;
+        EXPECT_EQ(scene.at(path).children.size(), kFiles) << path.back();
+        if (std::ranges::count(seen, path.back()) == 0) seen.push_back(path.back());
+      }
+    };
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    scene.expectEqual();
+    EXPECT_THAT(seen, ElementsAre("d", "next", testing::_, testing::_));
+  });
+}
+
+TEST(Veil, AListedPathIsNotPutIntoADirectoryThatHasBeenReplaced) {
+  withTree([](Scene& scene) {
+    scene.wishes.order = {"top/d"};
+    bool removed = false;
+    scene.before_stage = [&](Repeating&, const std::string& name) {
+      if (name == "clearing" && !std::exchange(removed, true)) scene.target->erase(MemoryTarget::kRoot, "top");
+    };
+    scene.restore();
+    scene.expectEqual();
+    EXPECT_EQ(scene.target->objects.size(), 3 + kFiles);
+  });
+}
+
+TEST(Veil, WithoutAFenceForNewFilesNoneHasItsNameBeforeItIsWhole) {
+  withTree([](Scene& scene) {
+    scene.target->how.makes_files_in_veil = false;
+    scene.target->before_call = [&] {
+      for (const auto& [id, object] : scene.target->objects) {
+        const auto file = object.children.find("0");
+        if (file != object.children.end())
+          EXPECT_THAT(scene.target->objects.at(file->second).data, testing::Not(IsEmpty()));
+      }
+    };
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    scene.expectEqual();
+  });
 }
 
 TEST(Veil, WhatIsMadeGoesIntoADirectoryThatHasTakenItsNameUnlessThatIsAnotherUsers) {

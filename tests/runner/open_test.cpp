@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/driver.h"
+#include "engine/deadline.h"
 #include "engine/records.h"
+#include "engine/resume_points.h"
 #include "repository/listing.h"
 #include "store/fixtures.h"
 
@@ -99,6 +101,18 @@ TEST_F(OpenOrResume, ARunOutlivesItsLedgerFromTheFirstMoment) {
     const std::string id = open("first").run.id;
     ledger_->remove(runKey("name"));
     EXPECT_EQ(open("second").run.id, id);
+  });
+}
+
+TEST_F(OpenOrResume, TheFirstPointWillDoForTheLeadUntilTheTermsChange) {
+  run([&] {
+    outlives_ledger_ = true;
+    writeLimits(workspace_, "name", {.operations_per_second = 7});  // of an earlier run
+    const OpenedRun opened = open("first");
+    applyLimits(workspace_, opened, {});
+    EXPECT_TRUE(hasCurrentResumePoint(workspace_, opened.run));
+    changeDeadline(workspace_, opened.run.id, [](Deadline& deadline) { deadline.closes_at_once = true; });
+    EXPECT_FALSE(hasCurrentResumePoint(workspace_, opened.run));
   });
 }
 

@@ -76,9 +76,9 @@ class Cluster::JobHost final : public Host {
     if (notice.kind == Notice::kSlow) ++world.seen["slow job"];
     if (notice.kind == Notice::kSlow) world.trace("hears that {} is slow", notice.job);
     if (notice.kind == Notice::kTakeover) ++world.seen["takeover"];
-    if (notice.of_errands && notice.kind == Notice::kSteal) ++world.seen["errands stolen"];
-    if (notice.of_errands && notice.kind == Notice::kTakeover) ++world.seen["errands taken over"];
-    if (notice.kind == Notice::kCheckpoint && !notice.of_errands) {
+    if (notice.of_background_tasks && notice.kind == Notice::kSteal) ++world.seen["errands stolen"];
+    if (notice.of_background_tasks && notice.kind == Notice::kTakeover) ++world.seen["errands taken over"];
+    if (notice.kind == Notice::kCheckpoint && !notice.of_background_tasks) {
       // Nobody but an extra slot commits one shard between two checkpoints of another.
       std::vector<std::string>& shards = last_shards_[notice.job];
       if (shards.size() > 1 && notice.shard != shards.back() && notice.shard == shards.end()[-2])

@@ -36,8 +36,8 @@ void Monitor::watchShard(const std::string& key) {
   RunRecords records(cluster_.records, run);
   const auto isOf = [&](uint64_t stamp) { return key.starts_with(records.shardKey(stamp, "")); };
   const bool current =
-      run.state == Run::kOpen &&
-      (isOf(run.stamp) || (!run.errands_object.empty() && isOf(records.getPlan(run.errands_object).stage.stamp)));
+      run.state == Run::kOpen && (isOf(run.stamp) || (!run.background_tasks_object.empty() &&
+                                                      isOf(records.getPlan(run.background_tasks_object).stage.stamp)));
   world_.trace("{} {} {}: generation {}, {} tasks, {} spawned, checkpoint {}{}", record.writer,
                record.fenced ? "fences" : "commits", key, record.generation, record.tasks, record.spawned.size(),
                record.checkpoint, current ? "" : " (stale)");

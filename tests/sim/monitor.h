@@ -10,7 +10,7 @@ class Monitor {
  public:
   explicit Monitor(Cluster& cluster);
 
-  // Called with each checkpoint that is committed for the stage that its run is in, or for its errands.
+  // Called with each checkpoint that is committed for the stage that its run is in, or for its background tasks.
   std::function<void(const Checkpoint&)> committed = [](const Checkpoint&) {};
   // Once the ledger has gone back, commits may too.
   bool is_watching = true;

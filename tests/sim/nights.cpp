@@ -5,15 +5,15 @@
 #include <ranges>
 
 #include "backup/program.h"
-#include "backup/run/stand_ins.h"
 #include "engine/deadline.h"
 #include "format/lack.h"
 #include "repository/holds.h"
 #include "restore/restore.h"
 #include "sim/archive.h"
+#include "sim/excuses.h"
 #include "sim/false_answers.h"
+#include "sim/restore_scene.h"
 #include "sim/retention.h"
-#include "sim/target.h"
 #include "support/dropped_names.h"
 #include "support/lost_oracle.h"
 #include "support/memory_source.h"
@@ -51,6 +51,7 @@ class Site {
         nemesis_(simulation.nemesis),
         is_cold_(is_cold),
         filesystem_(world_.below(UINT64_MAX), drawFilesystem(world_, is_cold)),
+        restore_(simulation),
         excludes_(drawExcludes(world_)),
         archive_(simulation) {
     // As Lustre, or as simfs. Files are open from before the first night on both.
@@ -74,10 +75,6 @@ class Site {
         // Outside the calling process, whose clock is not the filesystem's.
         world_.later(0s, [this] { change(); });
       }
-    };
-    nemesis_.blackout = [this] {
-      target_.losePower();
-      blackout_.notifyAll();
     };
   }
 
@@ -107,7 +104,7 @@ class Site {
       const SnapshotInfo snapshot = world_.pick(snapshots_);
       if (world_.plant != Plant::kPruneOverlooksRestore) holdForRun(cluster_.truth, snapshot, kRestoreKind, "");
       restores_ = true;
-      harass([&] { restore(snapshot); });
+      harass([&] { restore_.play(snapshot, archive_, is_cold_, jobs_); });
     }
     if (world_.chance(0.2)) nemesis_.harass([this] { archive_.check(); });
     cluster_.losePowerOfStores();
@@ -246,16 +243,8 @@ class Site {
   }
 
   void change() {
-    noteSilentNames(MemoryFilesystem::kTop);
+    excuses_.noteSilentNames();
     filesystem_.change(kEvenMix);
-  }
-
-  void noteSilentNames(ObjectId directory) {
-    if (!filesystem_.data_server_down && !filesystem_.metadata_server_down) return;
-    for (const auto& [name, id] : filesystem_.find(directory)->children) {
-      if (filesystem_.isOutOfReach(id)) silent_names_.insert({directory, name});
-      noteSilentNames(id);
-    }
   }
 
   void backUp() {
@@ -282,7 +271,7 @@ class Site {
     Group late_deadline;
     if (sweeps_ && !parameters.has_deadline && world_.chance(0.4)) {
       parameters.has_deadline = true;
-      lists_slowly_ = last_rota_ && !parameters.rescan && !parameters.full;
+      lists_slowly_ = last_rescan_schedule_ && !parameters.rescan && !parameters.full;
       late_deadline.spawn([this] { closeInSweep(); });
     }
     if (world_.chance(0.2)) drawOutage(parameters);
@@ -301,13 +290,13 @@ class Site {
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
     if (run.state == Run::kClosed) {
       const SnapshotInfo info = decode<BackupState>(run.result).result;
-      if (sweeps_ && last_rota_) checkSweep(run, info, misses, oracle);
+      if (sweeps_ && last_rescan_schedule_) checkSweep(run, info, misses, oracle);
       noteLogs(decode<BackupState>(run.result));
       accept(info, parameters, oracle);
-      last_rota_ = readHandover(cluster_.truth.load(info)).rota;
+      last_rescan_schedule_ = readHandover(cluster_.truth.load(info)).rescan_schedule;
     }
     filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
-    silent_names_.clear();
+    excuses_.endOutage();
   }
 
   ChurnRule omittedRule() const {
@@ -316,7 +305,7 @@ class Site {
   }
 
   void checkSweep(const Run& run, const SnapshotInfo& info, Misses& misses, const Oracle& oracle) {
-    if (const std::string flaw = misses.check(cluster_.truth, *last_rota_, info, oracle); !flaw.empty())
+    if (const std::string flaw = misses.check(cluster_.truth, *last_rescan_schedule_, info, oracle); !flaw.empty())
       fail(Fault::kFailed, "{}", flaw);
     Counters counters = run.counters;
     for (const StageCost& cost : unpackCosts(counters)) {
@@ -328,7 +317,7 @@ class Site {
 
   void noteLogs(const BackupState& state) {
     if (!state.catch_up.behind.empty()) ++world_.seen["log left behind"];
-    if (state.mode == BackupMode::kLog && state.rolling.opens.listed && !state.rolling.owes_all)
+    if (state.mode == BackupMode::kLog && state.rolling.opens.listed && !state.rolling.needs_all)
       ++world_.seen["night by open files"];
   }
 
@@ -362,12 +351,13 @@ class Site {
     });
   }
 
-  // Closing begins while the run waits for its errands, if it comes to that. It has minutes to end.
+  // Closing begins while the run waits for its background tasks, if it comes to that. It has minutes to end.
   void closeInSweep() {
     std::optional<Run> run;
     const auto awaits = [&] {
       run = findRun(cluster_.records, kBackupKind);
-      return run && run->state == Run::kOpen && loadStage(cluster_.records, *run).errands == Errands::kAwaited;
+      return run && run->state == Run::kOpen &&
+             loadStage(cluster_.records, *run).background_tasks == BackgroundTasks::kAwaited;
     };
     while (!awaits()) sleepFor(world_.spread(20ms, 500ms));
     const Deadline::Window window{{run->started.seconds - 86400}, {run->started.seconds + 1190}, true};
@@ -386,17 +376,18 @@ class Site {
     archive_.note(info);
     archive_.requireTwins(info);
     // Where opens are missed, a night owes every file a look.
-    const auto is_overdue = [&](const Rota::Stretch& stretch) {
+    const auto is_overdue = [&](const RescanSchedule::Stretch& stretch) {
       return info.finished.seconds - stretch.looked.seconds > 2 * static_cast<int64_t>(parameters.rescan_seconds);
     };
-    const bool owes_look = filesystem_.options.misses_opens ||
-                           (sweeps_ && last_rota_ && std::ranges::any_of(last_rota_->stretches, is_overdue));
-    const bool may_be_late = owes_look && (was_closed_ || parameters.patience_ms > 0);
+    const bool needs_rescan =
+        filesystem_.options.misses_opens ||
+        (sweeps_ && last_rescan_schedule_ && std::ranges::any_of(last_rescan_schedule_->stretches, is_overdue));
+    const bool may_be_late = needs_rescan && (was_closed_ || parameters.patience_ms > 0);
     const bool is_late = may_be_late && std::ranges::any_of(archive_.rowsOf(info).notes, [](const Note& note) {
                            return note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno;
                          });
-    // A rescan that an outage has left without a log may end on a healthy night. checkExcuses() judges each note.
-    const bool ends_unproved = info.newest_time && rescan_lacked_log_ && info.errors + info.out_of_reach == 0;
+    // A rescan that an outage has left without a log may end on a healthy night. Excuses judges each note.
+    const bool ends_unproved = info.newest_time && excuses_.rescanLackedLog() && info.errors + info.out_of_reach == 0;
     const bool cut_short =
         (info.verdict == Verdict::kIncomplete && parameters.has_deadline) ||
         (info.verdict == Verdict::kPartial && (parameters.patience_ms > 0 || is_late || ends_unproved));
@@ -412,7 +403,7 @@ class Site {
     if (parameters.full) ++world_.seen["full run"];
     if (const std::string broken = oracle.check(cluster_.truth, info); !broken.empty())
       fail(Fault::kFailed, "{}", broken);
-    checkExcuses(info, may_be_late);
+    excuses_.check(info, archive_.rowsOf(info), cluster_.truth.load(info).facts.doubts, may_be_late);
     // Where the rules go by paths, a file that lives may have left one that they exclude.
     const std::string flaw = lost_.check(cluster_.truth, info, archive_.rowsOf(info), oracle,
                                          new_excludes_ ? ExcludeRules(excludes_) : ExcludeRules());
@@ -434,87 +425,6 @@ class Site {
     if (hasUnsavedGoneProject(cluster_.truth, info)) with_unsaved_gone_.insert(info.sequence);
   }
 
-  // Whether the snapshot's path to the directory leads through one on the server that is down.
-  bool liesBehindOutage(const SnapshotRows& rows, ObjectId directory) const {
-    while (!filesystem_.isOutOfReach(directory)) {
-      if (directory == rows.root || !rows.backlinks.contains(directory)) return false;
-      directory = rows.backlinks.at(directory).begin()->parent;
-    }
-    return true;
-  }
-
-  // By the filesystem's clock, which may be 10 s behind for all that a backup knows.
-  bool hasChangedSince(Time time) const {
-    return std::ranges::any_of(std::views::values(filesystem_.objects()), [&](const MemoryFilesystem::Object& object) {
-      return object.attributes.type == FileType::kDirectory && object.attributes.ctime.seconds >= time.seconds - 10;
-    });
-  }
-
-  // A walk that could not register with every log has only its listings for a proof, which a change can spoil.
-  bool mayBeUnproved(const SnapshotInfo& info, const Note& note) const {
-    const bool lacked_log = filesystem_.metadata_server_down && info.proof == Proof::kRelisting;
-    // Of its later nights, the last may list only the root so.
-    const bool may_repeat = info.verdict == Verdict::kIncomplete || note.id == MemoryFilesystem::kRoot;
-    return (lacked_log || (rescan_lacked_log_ && may_repeat)) && note.error == 0 && hasChangedSince(info.time());
-  }
-
-  // Only a server that is down explains an error or a blind place, and only of an object that needs it.
-  void checkExcuses(const SnapshotInfo& info, bool may_be_late) {
-    if (info.verdict == Verdict::kComplete) once_silenced_.clear();
-    noteSilentNames(MemoryFilesystem::kTop);
-    const SnapshotRows rows = archive_.rowsOf(info);
-    // What has failed before this rescan must be tried again, unless the night ends first or tonight's outage is in the
-    // way.
-    if (!info.newest_time) rescan_began_ = info.sequence;
-    std::erase_if(silenced_, [&](const auto& failed) {
-      return info.verdict != Verdict::kIncomplete && failed.second < rescan_began_ &&
-             !liesBehindOutage(rows, failed.first);
-    });
-    const auto silence = [&](ObjectId id) { silenced_[id] = info.sequence; };
-    std::set<ObjectId> blamed;
-    const auto is_silent = [&](const Place& place) {
-      return silent_names_.contains(place) || filesystem_.isOutOfReach(place.parent);
-    };
-    rescan_lacked_log_ = (filesystem_.metadata_server_down && info.proof == Proof::kRelisting) ||
-                         (rescan_lacked_log_ && info.newest_time);
-    for (Note note : rows.notes) {
-      const Lack lack = lackOf(note);
-      if (lack.why == Lack::kSkipped || lack.isPending()) continue;
-      if (note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno && may_be_late) continue;
-      if (lack.why == Lack::kUnproved && mayBeUnproved(info, note)) continue;
-      // One that left its name before the run saw it is listed as name~id in the root, which is then blind.
-      if (const Bytes& name = note.place.name; !note.id && name.find('~') != Bytes::npos) {
-        note.id = {MemoryFilesystem::kRoot.high, std::stoull(name.substr(name.size() - 16), nullptr, 16)};
-        // A name that was taken has that form too.
-        if (!filesystem_.isOutOfReach(note.place.parent)) silence(std::exchange(note.place.parent, {}));
-      }
-      // A stand-in has the error of what its name has led to.
-      if (isStandIn(note.id) && std::ranges::any_of(rows.backlinks.at(note.id), is_silent)) silence(note.id);
-      // A lookup fails too if nothing tells the type of what it has found.
-      if (note.reason == Note::kLookupFailed && silent_names_.contains(note.place)) silence(note.place.parent);
-      for (const ObjectId id : {note.id, note.place.parent}) {
-        const bool was_its_file = filesystem_.find(id) == nullptr && filesystem_.data_server_down == id.low % 4;
-        if (id && (filesystem_.isOutOfReach(id) || was_its_file)) silence(id);
-      }
-      // An excluded name that the rules now admit is asked for again and again, and then listed so.
-      const bool gave_up_asking = !note.id && note.error == EAGAIN;
-      // Its own directory may answer, and yet be unseen, so that nothing in it is read (backup/walk/unseen.h).
-      if (gave_up_asking && liesBehindOutage(rows, note.place.parent)) silence(note.place.parent);
-      if ((note.error != EHOSTDOWN && !gave_up_asking) ||
-          !(silenced_.contains(note.id) || silenced_.contains(note.place.parent)))
-        fail(Fault::kFailed, "object {} is listed as {} ({}), and no outage explains it", note.id.low, lack.word,
-             note.error);
-      blamed.insert({note.id, note.place.parent});
-    }
-    for (const auto& [id, night] : silenced_) once_silenced_.insert(id);
-    // No error comes back once a snapshot has been without it.
-    std::erase_if(silenced_, [&](const auto& failed) { return !blamed.contains(failed.first); });
-    for (const Doubt& doubt : cluster_.truth.load(info).facts.doubts) {
-      if (doubt.anywhere || !std::ranges::includes(once_silenced_, doubt.places))
-        fail(Fault::kFailed, "the snapshot has a blind place that was not unreadable");
-    }
-  }
-
   // The store lists the snapshots that were reported and no others, and each is as it was then.
   void checkSnapshots() {
     const std::set<uint64_t> listed = listedSequences();
@@ -523,84 +433,26 @@ class Site {
     archive_.checkSnapshots();
   }
 
-  // A blackout ends the command too, which is then given again.
-  RestoreParameters prepared(const RestoreParameters& asked) {
-    std::optional<RestoreParameters> done;
-    const auto prepare = [&] {
-      RestoreParameters parameters = asked;
-      prepareTarget(cluster_.truth, target_, parameters);
-      done = parameters;
-    };
-    while (!done) race({prepare, [this] { blackout_.wait(); }});
-    return *done;
-  }
-
-  void restore(const SnapshotInfo& snapshot) {
-    RestoreParameters parameters{
-        .snapshot = snapshot,
-        .overwrite = world_.pick(std::array{Overwrite::kNever, Overwrite::kIfChanged, Overwrite::kAlways})};
-    parameters.places.top = archive_.rowsOf(snapshot).root;
-    parameters.holder = kRestoreKind;
-    target_.how = {.width = world_.between(1, 64), .shared_directory_stripes = world_.chance(0.5) ? 1U : 0U};
-    target_.how.veils = world_.chance(0.6);
-    target_.before_call = [] {};
-    const SnapshotRows rows = archive_.rowsOf(snapshot);
-    TargetUsers users(world_, target_, rows);
-    if (parameters.overwrite != Overwrite::kNever && world_.chance(0.6)) {
-      // With borders, directories that were there stage locally, where a late walker may leave an empty directory.
-      target_.how.has_borders = false;
-      users.ruin();
-    }
-    parameters = prepared(parameters);
-    Group recalls;
-    if (is_cold_) {
-      parameters.recall_window = (200 * kKiB) << world_.below(6);
-      cluster_.store.tape().expires = world_.chance(0.4);
-      archive_.allowRecalls(parameters, target_);
-      recalls.spawn([&] { archive_.recall(parameters); });
-    }
-    target_.before_call = [this] { visit(world_, kSource); };
-    Group at_work;
-    if (world_.chance(0.5)) at_work.spawn([&] { users.work(); });
-    const Run run = cluster_.drive(
-        jobs_, kRestoreKind, encode(parameters), [this, parameters](auto& repository, ByteView, auto& services) {
-          return makeRestoreProgram(repository, parameters, services,
-                                    [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
-        });
-    at_work.wait();
-    target_.losePower();
-    users.judge(counter(run.counters, remarkName(RestoreRemark::kKept)));
-    // Paused walkers wake.
-    sleepFor(kLongestFault);
-    users.judge(counter(run.counters, remarkName(RestoreRemark::kKept)));
-    ++world_.seen["restore"];
-  }
-
   World& world_;
   Cluster& cluster_;
   Nemesis& nemesis_;
-  Signal blackout_;
   const bool is_cold_;
   MemoryFilesystem filesystem_;
   std::vector<std::unique_ptr<Source>> sources_;
-  MemoryTarget target_;
+  RestoreScene restore_;
   uint64_t changes_left_ = 0;
   std::vector<Bytes> excludes_;
   LostOracle lost_;
-  bool was_closed_ = false;                // tonight's deadline has met its run
-  bool new_excludes_ = false;              // since the last complete night
-  bool is_slow_ = false;                   // a quarter of the source's answers
-  bool lacks_log_ = false;                 // the last night has walked, and perhaps could not register
-  std::map<ObjectId, uint64_t> silenced_;  // what an outage has hidden, and in which night
-  uint64_t rescan_began_ = 0;              // tonight, unless this night goes on with a rescan
-  std::set<ObjectId> once_silenced_;       // since the last complete night
-  bool rescan_lacked_log_ = false;         // on any of its nights
-  std::set<Place> silent_names_;           // that have led to the server that is down tonight
+  bool was_closed_ = false;    // tonight's deadline has met its run
+  bool new_excludes_ = false;  // since the last complete night
+  bool is_slow_ = false;       // a quarter of the source's answers
+  bool lacks_log_ = false;     // the last night has walked, and perhaps could not register
+  Excuses excuses_{filesystem_};
   // It takes no draw. Days pass between the nights of such a site, and its logs miss changes.
   const bool sweeps_ = filesystem_.options.names % 2 == 0;
   bool lists_slowly_ = false;
   bool may_miss_name_ = false;  // tonight
-  std::optional<Rota> last_rota_;
+  std::optional<RescanSchedule> last_rescan_schedule_;
   bool copies_ = world_.chance(0.4);
   bool restores_ = false;
   int pruning_ = 0;

@@ -1,5 +1,7 @@
 // A night of many jobs while one server of the source is down, and nothing else is wrong.
 
+#include <absl/cleanup/cleanup.h>
+
 #include "backup/program.h"
 #include "sim/simulation.h"
 #include "support/memory_source.h"
@@ -51,6 +53,25 @@ void outageWorkload(Simulation& simulation) {
 
 namespace {
 
+// Without `patience` it has no deadline.
+void backUpWhole(Simulation& simulation, MemoryFilesystem& filesystem, Duration patience) {
+  BackupParameters parameters{
+      .name = "site", .location = "/site", .identity = "memory", .reader = "sheaf", .started = wallClock()};
+  parameters.has_deadline = patience > 0s;
+  parameters.patience_ms = patience / 1ms;
+  std::vector<std::unique_ptr<Source>> sources;
+  Group jobs;
+  Run run;
+  const auto make = [&](auto& repository, ByteView bytes, auto& services) {
+    sources.push_back(makeMemorySource(filesystem));
+    return makeBackup(repository, *sources.back(), decode<BackupParameters>(bytes), services);
+  };
+  if (!within(30min, [&] { run = simulation.cluster.drive(jobs, kBackupKind, encode(parameters), make); }))
+    fail(Fault::kFailed, "the night does not end");
+  if (decode<BackupState>(run.result).result.verdict != Verdict::kComplete)
+    fail(Fault::kFailed, "the snapshot is not complete, though other machines reach the server");
+}
+
 void loseLinks(Simulation& simulation, Node links) {
   World& world = simulation.world;
   Cluster& cluster = simulation.cluster;
@@ -68,21 +89,18 @@ void loseLinks(Simulation& simulation, Node links) {
     sleepFor(world.spread(50ms, 400ms));
     visit(world, kSource);
   };
-  BackupParameters parameters{
-      .name = "site", .location = "/site", .identity = "memory", .reader = "sheaf", .started = wallClock()};
-  parameters.has_deadline = true;
-  parameters.patience_ms = world.between(2000, 10'000);
-  std::vector<std::unique_ptr<Source>> sources;
-  Group jobs;
-  Run run;
-  const auto make = [&](auto& repository, ByteView bytes, auto& services) {
-    sources.push_back(makeMemorySource(filesystem));
-    return makeBackup(repository, *sources.back(), decode<BackupParameters>(bytes), services);
-  };
-  if (!within(30min, [&] { run = cluster.drive(jobs, kBackupKind, encode(parameters), make); }))
-    fail(Fault::kFailed, "the night does not end");
-  if (decode<BackupState>(run.result).result.verdict != Verdict::kComplete)
-    fail(Fault::kFailed, "the snapshot is not complete, though other machines reach the server");
+  backUpWhole(simulation, filesystem, world.between(2000, 10'000) * 1ms);
+}
+
+// A chain of directories, each with so many more. Shards stay small, so machines often ask for new work.
+void growComb(MemoryFilesystem& filesystem, int teeth) {
+  ObjectId link = MemoryFilesystem::kRoot;
+  for (int level = 0; level < 15; ++level, link = filesystem.make({link, "next"}, FileType::kDirectory)) {
+    for (int tooth = 0; tooth < teeth; ++tooth) {
+      const ObjectId directory = filesystem.make({link, std::to_string(tooth)}, FileType::kDirectory);
+      for (int file = 0; file < 8; ++file) filesystem.make({directory, std::to_string(file)}, FileType::kRegular);
+    }
+  }
 }
 
 }  // namespace
@@ -96,6 +114,46 @@ void lostRackWorkload(Simulation& simulation) {
   cluster.machines = static_cast<Node>(simulation.world.between(5, 10));
   cluster.driven = false;
   loseLinks(simulation, static_cast<Node>(simulation.world.between(4, cluster.machines - 1)));
+}
+
+void shortOutageWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  if (cluster.machines == 1) return;
+  cluster.walkers_each = 1;
+  cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  MemoryFilesystem filesystem(world.below(UINT64_MAX), {.width = 1});
+  growComb(filesystem, 6 * cluster.machines);
+  filesystem.before_call = [&](std::string_view) {
+    sleepFor(world.spread(40ms, 80ms));
+    visit(world, kSource);
+  };
+  std::set<Node> at_work;
+  Signal committed;
+  cluster.ledger.watchers.emplace_back([&](const std::string& key, Node sender) {
+    if (!key.starts_with("shards/") || key.ends_with("/point")) return;
+    if (readRecord<ShardRecord>(cluster.records, key).record.fenced) return;
+    at_work.insert(sender);
+    committed.notifyAll();
+  });
+  const absl::Cleanup unwatch = [&] { cluster.ledger.watchers.pop_back(); };
+  const auto areAllAtWork = [&] { return std::ssize(at_work) == cluster.machines; };
+
+  Group nemesis;
+  nemesis.spawn([&] {
+    committed.await(areAllAtWork);
+    const auto struck = static_cast<Node>(world.between(1, cluster.machines));
+    const Duration length = world.spread(3s, 20s);
+    world.trace("FAULT {} machines lose a server for {:.1f} s", struck, toSeconds(length));
+    filesystem.is_down_for_caller = [struck] { return SimProcess::current()->machine < struck; };
+    filesystem.metadata_server_down = (filesystem.serverOf(MemoryFilesystem::kRoot) + 1) % 3;
+    sleepFor(length);
+    filesystem.metadata_server_down.reset();
+    at_work.clear();
+    if (!committed.awaitFor(10s, areAllAtWork)) world.complain("a machine stands idle, though its server is back");
+    ++world.seen["recovery"];
+  });
+  backUpWhole(simulation, filesystem, world.chance(0.5) ? kPatience : 0s);
 }
 
 void wideOutageWorkload(Simulation& simulation) {

@@ -1,6 +1,8 @@
 #include "sim/servers.h"
 
 #include "base/retry.h"
+#include "store/key.h"
+#include "store/write_blocked.h"
 
 namespace sheaf::sim {
 namespace {
@@ -8,9 +10,31 @@ namespace {
 constexpr Duration kClientTimeout = 5s;
 constexpr Duration kLatestLanding = 20s;
 
-// Sends `effect` to the server, and returns what it returned there.
+// As often as requests time out.
+bool draws(World& world, const char* event) {
+  if (world.timeout_share == 0 || !world.chance(world.timeout_share)) return false;
+  ++world.seen[event];
+  return true;
+}
+
+// A request that its sender has left as late. Nobody hears its answer.
 template <typename Effect>
-auto request(World& world, Node server, Effect effect) {
+void landLate(World& world, Node server, const Effect& effect) {
+  const SimProcess& process = *SimProcess::current();
+  process.checkAlive();
+  if (!world.reaches(process.machine, server)) return;
+  world.later(world.spread(1ms, kLatestLanding), [effect] {
+    try {
+      effect();
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): see above
+    }
+  });
+}
+
+// Sends `effect` to the server, and returns what it returned there. One that `may_double` can also take effect a
+// second time, before or after that.
+template <typename Effect>
+auto request(World& world, Node server, Effect effect, bool may_double = true) {
   struct Call {
     std::optional<decltype(effect())> result;
     std::exception_ptr failure;
@@ -21,19 +45,21 @@ auto request(World& world, Node server, Effect effect) {
   process.checkAlive();
   const Node client = process.machine;
   const auto call = std::make_shared<Call>();
+  if (may_double && draws(world, "doubled request")) landLate(world, server, effect);
+  const Duration lateness = draws(world, "late answer") ? world.spread(250ms, kClientTimeout) : 0s;
   const bool times_out = world.chance(world.timeout_share);
   const bool straggles = times_out && world.chance(0.5);
   if (world.reaches(client, server) && !(times_out && world.chance(0.2))) {
     if (straggles) ++world.seen["late request"];
     world.later(straggles ? world.spread(100ms, kLatestLanding) : world.latency(client, server),
-                [&world, call, effect = std::move(effect), client, server, times_out] {
+                [&world, call, effect = std::move(effect), client, server, times_out, lateness] {
                   try {
                     call->result = effect();
                   } catch (const Error&) {
                     call->failure = std::current_exception();
                   }
                   if (times_out || !world.reaches(server, client)) return;
-                  world.later(world.latency(server, client), [call] {
+                  world.later(world.latency(server, client) + lateness, [call] {
                     call->answered = true;
                     call->arrived.notifyAll();
                   });
@@ -71,11 +97,18 @@ void SimStore::write(const std::string& key, const Bytes& bytes) {
 }
 
 void SimStore::put(const std::string& key, ByteView bytes) {
-  const uint64_t power_cuts = request(world_, kStore, [this, key, bytes = Bytes(bytes)] {
+  const auto effect = [this, key, bytes = Bytes(bytes)] {
     if (world_.plant != Plant::kTwinGoesMissing || !key.starts_with("twin/segments/") || !key.ends_with('3'))
       write(key, bytes);
     return power_cuts_;
-  });
+  };
+  if (isPassingState(key) && draws(world_, "spent key")) {
+    landLate(world_, kStore, effect);
+    sleepFor(500ms);
+    throw KeySpent("the store is late");
+  }
+  // All others are uploads, whose completion goes once.
+  const uint64_t power_cuts = request(world_, kStore, effect, /*may_double=*/kindOfKey(key).by_run);
   if (world_.plant == Plant::kAckBeforeSync) return;
   sleepFor(world_.latency(kStore, SimProcess::current()->machine));
   if (power_cuts != power_cuts_) fail(Fault::kUnavailable, "the store has restarted");

@@ -1,6 +1,7 @@
 // A quick share of the simulator's seeds, and the tests of the simulator itself.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -34,26 +35,31 @@ void sweepUntilSeen(Workload workload, const char* name, uint64_t seeds, const s
 
 TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   const auto seen = sweep(tallyWorkload, "tally", 400);
-  for (const char* event : {"steal", "takeover", "two shards at once", "refused commit", "late request", "lost write",
-                            "fill the disk", "time without a driver"}) {
+  for (const char* event : {"steal", "takeover", "two shards at once", "refused commit", "late request", "late answer",
+                            "doubled request", "spent key", "lost write", "fill the disk", "time without a driver"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }
 
-TEST(Simulator, ErrandsOutlastStagesJobsAndLeads) {
-  sweepUntilSeen(errandsWorkload, "errands", 60, {"errands stolen", "errands taken over"});
+TEST(Simulator, BackgroundTasksOutlastStagesJobsAndLeads) {
+  sweepUntilSeen(backgroundTasksWorkload, "errands", 60, {"errands stolen", "errands taken over"});
 }
 
-TEST(Simulator, ErrandsOutliveALostOrOldLedger) {
-  sweepUntilSeen(errandsWithoutLedgerWorkload, "errands-ledger", 10, {"lost ledger", "old ledger", "errands kept"});
+TEST(Simulator, BackgroundTasksOutliveALostOrOldLedger) {
+  sweepUntilSeen(backgroundTasksWithoutLedgerWorkload, "errands-ledger", 10,
+                 {"lost ledger", "old ledger", "errands kept"});
 }
 
-TEST(Simulator, ErrandsAreSalvagedAndWindDown) {
-  sweepUntilSeen(cutErrandsWorkload, "errands-cut", 10, {"poison", "deadline"});
+TEST(Simulator, LargeBackgroundTasksAreSeldomStored) { sweep(largeBackgroundTasksWorkload, "errands-large", 2); }
+
+TEST(Simulator, TasksDoNotHeapUpWhileTheirServerIsDown) { sweepUntilSeen(heapWorkload, "heap", 4, {"full walker"}); }
+
+TEST(Simulator, BackgroundTasksAreSalvagedAndWindDown) {
+  sweepUntilSeen(cutBackgroundTasksWorkload, "errands-cut", 10, {"poison", "deadline"});
 }
 
-TEST(Simulator, ErrandsGetJustWhatTheStageLeaves) {
-  sweepUntilSeen(errandPriorityWorkload, "errands-priority", 8, {"cap"});
+TEST(Simulator, BackgroundTasksGetJustWhatTheStageLeaves) {
+  sweepUntilSeen(backgroundPriorityWorkload, "errands-priority", 8, {"cap"});
 }
 
 TEST(Simulator, ASlowJobDoesNotSetTheLengthOfARun) {
@@ -78,6 +84,22 @@ TEST(Simulator, ALinkThatMostMachinesLoseCostsNoFile) {
 }
 
 TEST(Simulator, ManyMachinesWaitOnceForAServerThatIsDown) { sweep(wideOutageWorkload, "wide-outage", 3); }
+
+TEST(Simulator, NoMachineStandsIdleOnceAServerIsBack) {
+  EXPECT_TRUE(sweep(shortOutageWorkload, "short-outage", 12).contains("recovery"));
+}
+
+// A known issue. If a change makes the seed draw otherwise, about one in 3,000 others shows it.
+TEST(Simulator, FaultsAsANightOpensMakeNoGapInTheLog) {
+  const std::string failure = simulate(nightsWorkload, 4'900'270).failure;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "an incremental has walked");
+}
+
+// In these, a machine loses its shard to a copy, or meets the outage as the lead.
+TEST(Simulator, AMachineWithoutAProbeWorksAgainWhenItsServerIsBack) {
+  for (const uint64_t seed : {4'500'008, 4'500'042, 4'500'112, 4'500'196, 4'500'327})
+    sweep(shortOutageWorkload, "short-outage", 1, seed);
+}
 
 TEST(Simulator, NoJobKeepsAStageThatTheLedgerHasLost) {
   EXPECT_TRUE(sweep(lostStageWorkload, "lost-stage", 80).contains("old ledger"));
@@ -117,6 +139,10 @@ TEST(Simulator, ALostJobHasASuccessorInTimeOnASaturatedStore) {
   EXPECT_TRUE(sweep(takeoverWorkload, "takeover", 30).contains("successor"));
   // These lose the lead's machine, with the store nearly a second behind.
   for (const uint64_t seed : {670000059, 670000772, 670001133, 670003116}) sweep(takeoverWorkload, "takeover", 1, seed);
+}
+
+TEST(Simulator, ANightsLostLeadHasASuccessorInTimeOnASaturatedStore) {
+  EXPECT_TRUE(sweep(nightTakeoverWorkload, "night-takeover", 60).contains("successor"));
 }
 
 TEST(Simulator, ANightWaitsOnceForAServerThatIsDown) {

@@ -32,18 +32,24 @@ void stuckUnderCapWorkload(Simulation& simulation);
 void firewallWorkload(Simulation& simulation);
 // A machine is lost while every request to the store waits for up to a second. Its shards must go on within 10 s.
 void takeoverWorkload(Simulation& simulation);
+// The same for a run with resume points, which a new lead must look at.
+void nightTakeoverWorkload(Simulation& simulation);
 // The ledger is emptied or put back from a copy during a run. It must go on, with every entry once.
 void lostLedgerWorkload(Simulation& simulation);
 // It loses its last few commits, so that a stage is planned again beside jobs that have worked on the lost one.
 void lostStageWorkload(Simulation& simulation);
-// The engine's second lane under all faults. Its errands are awaited, given up or replaced.
-void errandsWorkload(Simulation& simulation);
-// The ledger is emptied or put back from a copy while errands are out.
-void errandsWithoutLedgerWorkload(Simulation& simulation);
-// One errand kills its walkers, or the run is told to wind down.
-void cutErrandsWorkload(Simulation& simulation);
-// Both lanes want all of one server, or of a cap. The stage must get it, and errands whatever it leaves.
-void errandPriorityWorkload(Simulation& simulation);
+// The engine's second lane under all faults. Its background tasks are awaited, given up or replaced.
+void backgroundTasksWorkload(Simulation& simulation);
+// The ledger is emptied or put back from a copy while background tasks are out.
+void backgroundTasksWithoutLedgerWorkload(Simulation& simulation);
+// Background tasks have megabytes of state, which must not be stored again in every interval.
+void largeBackgroundTasksWorkload(Simulation& simulation);
+// Small tasks spawn large ones for a server that is down. Those must not heap up, however they move.
+void heapWorkload(Simulation& simulation);
+// One background task kills its walkers, or the run is told to wind down.
+void cutBackgroundTasksWorkload(Simulation& simulation);
+// Both lanes want all of one server, or of a cap. The stage must get it, and background tasks whatever it leaves.
+void backgroundPriorityWorkload(Simulation& simulation);
 // Real backups, whose ledger goes back to any earlier state at any step. Then comes a prune, a forget or a rebuild.
 void oldLedgerWorkload(Simulation& simulation);
 // The same, always while the lead is paused in the midst of publishing.
@@ -57,6 +63,8 @@ void lostLinkWorkload(Simulation& simulation);
 // Those two with many machines, of which most lose the link, or all.
 void lostRackWorkload(Simulation& simulation);
 void wideOutageWorkload(Simulation& simulation);
+// Some or all machines lose a server for a while. Within 10 s of its return, each must be at work.
+void shortOutageWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
 // The same with many large files, in a cold repository and a cold copy. It ends in a restore from tape.

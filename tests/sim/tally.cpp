@@ -5,9 +5,10 @@
 
 #include "base/warnings.h"
 #include "engine/merge.h"
-#include "engine/resume_points.h"
+#include "engine/partition.h"
+#include "engine/timing.h"
 #include "repository/contents.h"
-#include "sim/simulation.h"
+#include "sim/own_programs.h"
 
 namespace sheaf::sim {
 namespace {
@@ -39,10 +40,6 @@ struct Written {
   Bytes padding;
 };
 
-Bytes keyOf(uint64_t entry) { return fmt::format("{:06}", entry); }
-
-Table tableOf(const Tables& tables, TableId id) { return tables.contains(id) ? tables.at(id) : Table(); }
-
 class TallyWorker final : public Worker {
  public:
   TallyWorker(const Shape& shape, Store& store, Services& services, const Stage& stage, ObjectSink& sink)
@@ -64,13 +61,13 @@ class TallyWorker final : public Worker {
     if (from == shape_.stuck_entry && world.seen["stuck task"]++ == 0) Signal().wait();
     if (task.kind == kWrite) {
       const uint64_t attempt = randomNumber();
-      step.put(kWritten, keyOf(from),
+      step.put(kWritten, keyOfEntry(from),
                encode(Written{attempt, writer_.add(encode(attempt)), randomBytes(shape_.row_padding)}));
       step.count("files_read");
     } else {
-      const std::optional<Bytes> row = written_.get(keyOf(from));
+      const std::optional<Bytes> row = written_.get(keyOfEntry(from));
       if (!row) fail(Fault::kFailed, "entry {} is missing", from);
-      step.put(kCopied, keyOf(from), reader_.read(decode<Written>(*row).contents));
+      step.put(kCopied, keyOfEntry(from), reader_.read(decode<Written>(*row).contents));
       step.count("copied");
     }
     const uint64_t share = (to - from) / shape_.fan_out + 1;
@@ -123,7 +120,7 @@ class Tally final : public Program {
     return std::make_unique<TallyWorker>(shape_, store_, services_, stage, sink);
   }
 
-  void conclude(const Stage& last) override { store_.put("results/" + services_.run, last.state); }
+  void conclude(const Stage& last) override { store_.put(resultKey(services_.run), last.state); }
 
  private:
   Store& store_;
@@ -196,9 +193,7 @@ void tally(
                           return std::make_unique<Tally>(repository.store(), decode<Shape>(parameters), services);
                         });
   });
-  simulation.monitor.committed = [](const Checkpoint&) { fail(Fault::kFailed, "the run has ended"); };
-  cluster.store.losePower();
-  const auto tables = decode<Tables>(cluster.truth.store().get("results/" + run.id));
+  const auto tables = decode<Tables>(durableResult(simulation, run));
   acknowledged.checkCopies(tableOf(tables, kCopied), shape.entries);
   for (const char* name : {"files_read", "copied"}) {
     const uint64_t counted = counter(run.counters, name);
@@ -225,8 +220,7 @@ void hobble(Cluster& cluster, Node machine, Duration lag) {
 
 void tallyWorkload(Simulation& simulation) {
   World& world = simulation.world;
-  if (world.chance(0.3))
-    tableShape() = {.segment_bytes = size_t{32} << world.below(4), .list_length = world.between(2, 4)};
+  drawTinySegments(world);
   const Shape shape{.entries = world.between(2, 150),
                     .fan_out = world.pick(std::array{2U, 3U, 10U, 100U}),
                     .width = world.between(1, 4),
@@ -240,30 +234,22 @@ void lostLedgerWorkload(Simulation& simulation) {
   World& world = simulation.world;
   Cluster& cluster = simulation.cluster;
   const WarningListener listener([&](const std::string& message) { world.trace("warns: {}", message); });
-  cluster.walkers_each = 1;
-  cluster.checkpoint_interval_ms = world.between(50, 100);
-  const Duration interval = resumeInterval(cluster.checkpoint_interval_ms * 1ms);
+  const Duration interval = drawFrequentResumePoints(cluster);
   Shape shape{.entries = 200, .fan_out = world.pick(std::array{3U, 10U}), .width = 2, .outlives_ledger = true};
   shape.row_padding = world.chance(0.5) ? 0 : 600;
   shape.task_ns = (25 * interval * cluster.machines * static_cast<int64_t>(shape.width) / 200).count();
-  const auto loseLedger = [&](Acknowledged& acknowledged) {
+  const auto strike = [&](Acknowledged& acknowledged) {
     sleepFor(world.spread(10ms, 8 * interval));
-    const SimLedger::Copy old = world.chance(0.3) ? SimLedger::Copy() : cluster.ledger.copy();
+    const SimLedger::Copy old = drawLedgerCopy(cluster);
     sleepFor(3 * interval * static_cast<int64_t>(old.empty()) + world.spread(100ms, 12 * interval));
     if (!findRun(cluster.records, "tally").value_or(Run{}).live()) return;
-    world.trace("FAULT the ledger goes back to {} keys", old.size());
-    ++world.seen[old.empty() ? "lost ledger" : "old ledger"];
-    for (SimProcess* process : std::vector(world.processes)) {
-      if (world.chance(0.3)) world.chance(0.5) ? process->kill() : process->pause(world.spread(100ms, kLongestFault));
-    }
-    simulation.monitor.is_watching = false;
-    cluster.putLedgerBack(old);
+    loseLedger(simulation, old);
     acknowledged.forgetSince(now() - 5 * interval);
     if (acknowledged.size() > 0) ++world.seen["work kept"];
     sleepFor(10min);
     world.complain("the run does not end");
   };
-  tally(simulation, shape, [](const auto& work) { work(); }, loseLedger);
+  tally(simulation, shape, [](const auto& work) { work(); }, strike);
 }
 
 void lostStageWorkload(Simulation& simulation) {
@@ -324,7 +310,7 @@ void stragglerWorkload(Simulation& simulation) {
               [&] { hobble(cluster, static_cast<Node>(world.below(cluster.machines)), lag); });
   tally(simulation, shape, timed);
   world.trace("took {:.1f} s, and {:.1f} s are due to the lost share", toSeconds(took), toSeconds(share));
-  if (took > share + 60s) fail(Fault::kFailed, "a slow job cost {:.1f} s beyond its share", toSeconds(took - share));
+  if (took > share + 20s) fail(Fault::kFailed, "a slow job cost {:.1f} s beyond its share", toSeconds(took - share));
 }
 
 void lostSourceWorkload(Simulation& simulation) {
@@ -367,7 +353,7 @@ void firewallWorkload(Simulation& simulation) {
   }
 }
 
-void takeoverWorkload(Simulation& simulation) {
+static void loseMachineOnSlowStore(Simulation& simulation, bool outlives_ledger) {
   World& world = simulation.world;
   Cluster& cluster = simulation.cluster;
   if (cluster.machines == 1) return;
@@ -377,7 +363,7 @@ void takeoverWorkload(Simulation& simulation) {
   std::set<std::string> held;  // its shards, until they have a successor
   std::optional<Instant> lost_at;
   cluster.ledger.watchers.emplace_back([&](const std::string& key, Node sender) {
-    if (!key.starts_with("shards/")) return;
+    if (!key.starts_with("shards/") || key.ends_with("/point")) return;
     const ShardRecord record = readRecord<ShardRecord>(cluster.records, key).record;
     if (sender == victim && record.tasks > 0) held.insert(key);
     if (record.fenced || (sender == victim && record.tasks > 0) || held.erase(key) == 0 || !lost_at) return;
@@ -385,7 +371,12 @@ void takeoverWorkload(Simulation& simulation) {
   });
   const absl::Cleanup unwatch = [&] { cluster.ledger.watchers.pop_back(); };
   const uint64_t entries = uint64_t{150} * cluster.machines * *cluster.walkers_each;
-  const Shape shape{.entries = entries, .fan_out = 10, .width = 4, .row_padding = 600, .task_ns = 500'000'000};
+  const Shape shape{.entries = entries,
+                    .fan_out = 10,
+                    .width = 4,
+                    .row_padding = 600,
+                    .task_ns = 500'000'000,
+                    .outlives_ledger = outlives_ledger};
   const auto strike = [&] {
     const Duration queue = world.spread(250ms, 1s);
     for (Node machine = 0; machine < cluster.machines; ++machine) world.lag[{machine, kStore}] = queue;
@@ -404,6 +395,10 @@ void takeoverWorkload(Simulation& simulation) {
     both.wait();
   });
 }
+
+void takeoverWorkload(Simulation& simulation) { loseMachineOnSlowStore(simulation, /*outlives_ledger=*/false); }
+
+void nightTakeoverWorkload(Simulation& simulation) { loseMachineOnSlowStore(simulation, /*outlives_ledger=*/true); }
 
 void stallingLeadWorkload(Simulation& simulation) {
   World& world = simulation.world;

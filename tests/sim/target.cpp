@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "browse/difference.h"
-#include "restore/staging.h"
+#include "restore/plan.h"
 
 namespace sheaf::sim {
 
@@ -36,26 +36,80 @@ void TargetUsers::ruin() {
   });
 }
 
-void TargetUsers::work() {
-  const auto is_area = [](const auto& child) {
-    return child.first.ends_with("-files") || child.first.ends_with("-links");
+void TargetUsers::askForOrder(RestoreParameters& parameters) {
+  for (uint64_t left = world_.between(1, 3); left > 0; --left) {
+    Bytes path;
+    RestorePlaces::Ordered ordered;
+    ObjectId reached = snapshot_.root;
+    for (uint64_t depth = world_.between(1, 3); depth > 0; --depth) {
+      std::vector<Place> below;
+      for (const auto& [place, name] : snapshot_.names) {
+        if (place.parent == reached && name.type == FileType::kDirectory && !name.excluded &&
+            snapshot_.records.at(name.id).data != ObjectRecord::kMissing)
+          below.push_back(place);
+      }
+      if (below.empty()) break;
+      if (!path.empty()) ordered.above.push_back(reached);
+      ordered.place = world_.pick(below);
+      path = joinPath(path, ordered.place.name);
+      reached = snapshot_.names.at(ordered.place).id;
+    }
+    // One that lies in an earlier one has been handed over with that.
+    if (path.empty() || waveOf(reached) < order_.size()) continue;
+    order_.push_back(reached);
+    parameters.wishes.order.push_back(path);
+    parameters.places.order.push_back(ordered);
+  }
+  if (!order_.empty()) ++world_.seen["restore in order"];
+}
+
+size_t TargetUsers::waveOf(ObjectId saved) const {
+  size_t wave = order_.size();
+  for (; saved != snapshot_.root; saved = snapshot_.backlinks.at(saved).begin()->parent)
+    wave = std::min<size_t>(wave, std::ranges::find(order_, saved) - order_.begin());
+  return wave;
+}
+
+bool TargetUsers::hasArea(restoring::Area area) const {
+  const auto is_it = [&](const auto& child) {
+    return child.first.ends_with(fmt::format("-{}-{}", area.pass, area.use == area.kFiles ? "files" : "links"));
   };
-  const auto is_staging = [&](const auto& child) {
+  return std::ranges::any_of(target_.objects.at(MemoryTarget::kRoot).children, [&](const auto& child) {
     return child.first.starts_with(restoring::kStagingPrefix) &&
-           std::ranges::any_of(target_.objects.at(child.second).children, is_area);
-  };
+           std::ranges::any_of(target_.objects.at(child.second).children, is_it);
+  });
+}
+
+void TargetUsers::work() {
   for (uint64_t left = world_.between(1, 8); left > 0; --left) {
     sleepFor(world_.spread(1ms, 5s));
-    if (std::ranges::none_of(target_.objects.at(MemoryTarget::kRoot).children, is_staging)) return;
     edit();
   }
 }
 
+void TargetUsers::removeFiles() {
+  forEachName([&](ObjectId directory, const Bytes& name, ObjectId saved) {
+    const bool is_file = snapshot_.records.at(saved).attributes.type != FileType::kDirectory;
+    if (!is_file || edits_.contains(saved) || snapshot_.backlinks.at(saved).size() > 1 || world_.chance(0.5)) return;
+    const Time mtime = target_.objects.at(directory).attributes.mtime;
+    target_.erase(directory, name);
+    target_.objects.at(directory).attributes.mtime = mtime;
+    removed_.insert(saved);
+  });
+  target_.persist();
+}
+
 void TargetUsers::edit() {
+  using restoring::Area;
+  const auto is_open = [&](size_t wave) { return hasArea(restoring::areaOf(wave, 1, Area::kLinks)); };
+  const auto is_handed_over = [&](size_t wave) {
+    return wave < order_.size() && !hasArea(restoring::areaOf(wave + 1, 0, Area::kFiles));
+  };
   std::vector<std::pair<ObjectId, ObjectId>> files;
   forEachName([&](ObjectId directory, const Bytes& name, ObjectId saved) {
     const auto& held = target_.objects.at(directory).children;
     if (!held.contains(name) || edits_.contains(saved) || snapshot_.backlinks.at(saved).size() > 1) return;
+    if (!is_open(waveOf(saved)) && !is_handed_over(waveOf(saved))) return;
     const MemoryTarget::Object& file = target_.objects.at(held.at(name));
     // A late walker may yet finish a write to a large file.
     const bool is_large =
@@ -69,7 +123,7 @@ void TargetUsers::edit() {
   MemoryTarget::addData({{{file.attributes.size++, 1}}, "!"}, file.data);
   target_.touch(id);
   target_.persist();
-  edits_[saved] = {id, file};
+  edits_[saved] = {id, file, is_handed_over(waveOf(saved))};
   world_.trace("a user edits {}", saved.low);
 }
 
@@ -94,13 +148,17 @@ void TargetUsers::judge(uint64_t kept) const {
   compare(snapshot_.root, MemoryTarget::kRoot);
   forEachName([&](ObjectId directory, const Bytes& name, ObjectId saved) {
     const auto& held = target_.objects.at(directory).children;
+    if (removed_.contains(saved)) {
+      if (held.contains(name)) fail(Fault::kFailed, "{} has come back after a user removed it", saved.low);
+      return;
+    }
     if (!held.contains(name)) fail(Fault::kFailed, "{} was not restored", saved.low);
     const ObjectId copy = held.at(name);
     if (copies.emplace(saved, copy).first->second != copy) fail(Fault::kFailed, "a hard link is broken");
     const auto edit = edits_.find(saved);
     if (edit == edits_.end() || target_.replaced_unseen.contains(edit->second.file)) return compare(saved, copy);
     if (target_.objects.at(copy) != edit->second.result) fail(Fault::kFailed, "the edit of {} is undone", saved.low);
-    ++edited;
+    edited += edit->second.is_handed_over ? 0 : 1;
     ++world_.seen["edit during a restore"];
   });
   if (kept != edited) fail(Fault::kFailed, "{} files were edited, and the restore tells of {}", edited, kept);

@@ -64,6 +64,27 @@ TEST(Changing, RefusesWhatPosixRefuses) {
   });
 }
 
+TEST(Changing, NoServerMakesAFencedChangeOnceTheFenceHasGone) {
+  VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
+    Client& client = *cluster.client;
+    const Id root = client.cluster().root;
+    const Id fence = make(client, root, "fence", kDirectory, {.directory_stripes = kMaxServers});
+    const Id wide = make(client, root, "wide", kDirectory, {.directory_stripes = kMaxServers});
+    File made;
+    const auto create = [&](int name, Id with) {
+      return client.create(wide, std::to_string(name), {.type = kRegular}, false, Access::kRead, made, with);
+    };
+    EXPECT_EQ(create(0, root), EINVAL);
+    for (int name = 0; name < 5; ++name) EXPECT_EQ(create(name, fence), 0);
+    EXPECT_EQ(client.unlink(wide, "4", fence), 0);
+    EXPECT_EQ(client.unlink(root, "fence"), 0);
+    for (int name = 0; name < 4; ++name) {
+      EXPECT_EQ(create(name + 4, fence), ENOENT);
+      EXPECT_EQ(client.unlink(wide, std::to_string(name), fence), ENOENT);
+    }
+  });
+}
+
 TEST(Changing, AttributesLayoutsAndTimesComeBackAsSet) {
   VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
     Client& client = *cluster.client;

@@ -204,7 +204,7 @@ TEST(Faults, NonsenseCostsOnlyItsConnection) {
       for (size_t left = cluster.random() % 12; left > 0; --left) bytes += static_cast<char>(cluster.random() % 6);
       endMessage(bytes, start, 1, cluster.random() % (kOpCount + 1));
       if (round % 10 == 0) bytes = randomBytes(64);
-      cluster.connect(round % 2 == 0 ? "mds:0" : "oss:0")->write(bytes);
+      cluster.connect(round % 2 == 0 ? "mds0:1" : "oss0:1")->write(bytes);
       sleepFor(1ms);
     }
     Attributes attributes;

@@ -3,70 +3,6 @@
 #include "base/driver.h"
 
 namespace sheaf::simfs {
-namespace {
-
-struct Pipe {
-  Bytes bytes;
-  bool closed = false;
-  Signal changed;
-
-  void close() {
-    closed = true;
-    changed.notifyAll();
-  }
-};
-
-class PipeStream : public Stream {
- public:
-  PipeStream(VirtualCluster& cluster, std::shared_ptr<Pipe> in, std::shared_ptr<Pipe> out)
-      : cluster_(cluster), in_(std::move(in)), out_(std::move(out)) {}
-  ~PipeStream() override { out_->close(); }
-
-  size_t read(char* out, size_t capacity) override {
-    in_->changed.await([this] { return !in_->bytes.empty() || in_->closed; });
-    if (cluster_.jitter > 0ns) sleepFor(Duration(cluster_.random() % cluster_.jitter.count()));
-    const size_t size = in_->bytes.copy(out, capacity);
-    in_->bytes.erase(0, size);
-    return size;
-  }
-
-  void write(ByteView bytes) override {
-    const bool breaks = std::bernoulli_distribution(cluster_.break_chance)(cluster_.random);
-    if (!out_->closed) out_->bytes += breaks ? bytes.substr(0, cluster_.random() % (bytes.size() + 1)) : bytes;
-    out_->changed.notifyAll();
-    if (breaks) out_->close();
-    if (out_->closed) fail(Fault::kUnavailable, "connection reset");
-  }
-
- private:
-  VirtualCluster& cluster_;
-  std::shared_ptr<Pipe> in_;
-  std::shared_ptr<Pipe> out_;
-};
-
-}  // namespace
-
-class VirtualCluster::Port : public Listener {
- public:
-  Port(VirtualCluster& cluster, const std::string& address)
-      : cluster_(cluster), place_(cluster.ports_.emplace(address, this).first) {}
-  ~Port() override { cluster_.ports_.erase(place_); }
-
-  std::unique_ptr<Stream> accept() override {
-    knocked.await([this] { return !waiting.empty(); });
-    auto stream = std::move(waiting.back());
-    waiting.pop_back();
-    return stream;
-  }
-  uint16_t port() const override { return 1; }
-
-  std::vector<std::unique_ptr<Stream>> waiting;
-  Signal knocked;
-
- private:
-  VirtualCluster& cluster_;
-  std::map<std::string, Port*>::iterator place_;
-};
 
 void VirtualCluster::run(const Shape& shape, const std::function<void(VirtualCluster&)>& body) {
   runFibers(*makeVirtualDriver(shape.seed), [&] {
@@ -75,10 +11,10 @@ void VirtualCluster::run(const Shape& shape, const std::function<void(VirtualClu
   });
 }
 
-VirtualCluster::VirtualCluster(const Shape& shape) : random(shape.seed), generator(shape) {
+VirtualCluster::VirtualCluster(const Shape& shape) : MemoryNetwork(shape.seed), generator(shape) {
   cluster_ = {.filesystem = 7, .root = generator.root()};
-  for (uint32_t i = 0; i < shape.metadata_servers; ++i) cluster_.metadata_servers.push_back(fmt::format("mds:{}", i));
-  for (uint32_t i = 0; i < shape.data_servers; ++i) cluster_.data_servers.push_back(fmt::format("oss:{}", i));
+  for (uint32_t i = 0; i < shape.metadata_servers; ++i) cluster_.metadata_servers.push_back(fmt::format("mds{}:1", i));
+  for (uint32_t i = 0; i < shape.data_servers; ++i) cluster_.data_servers.push_back(fmt::format("oss{}:1", i));
   for (uint32_t server = 0; server < shape.metadata_servers + shape.data_servers; ++server) {
     state(server).create({cluster_, shape, server, defaultSettings(shape, server)});
     start(server);
@@ -111,20 +47,6 @@ void VirtualCluster::set(const std::function<void(Settings&)>& change) {
     change(settings);
     ASSERT_EQ(client->channel(server).call(SetSettings{settings}), 0);
   }
-}
-
-std::unique_ptr<Listener> VirtualCluster::listen(const std::string& address) {
-  return std::make_unique<Port>(*this, address);
-}
-
-std::unique_ptr<Stream> VirtualCluster::connect(const std::string& address) {
-  const auto port = ports_.find(address);
-  if (port == ports_.end()) fail(Fault::kUnavailable, "connection refused");
-  const auto forth = std::make_shared<Pipe>();
-  const auto back = std::make_shared<Pipe>();
-  port->second->waiting.push_back(std::make_unique<PipeStream>(*this, forth, back));
-  port->second->knocked.notifyOne();
-  return std::make_unique<PipeStream>(*this, back, forth);
 }
 
 std::map<Bytes, Entry> listAll(Client& client, Id directory, size_t most) {

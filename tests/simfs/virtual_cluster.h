@@ -5,15 +5,15 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <random>
 
 #include "simfs/client/channel.h"
 #include "simfs/server/server.h"
 #include "store/fixtures.h"
+#include "support/memory_network.h"
 
 namespace sheaf::simfs {
 
-class VirtualCluster : public Network {
+class VirtualCluster : public MemoryNetwork {
  public:
   // Runs `body` as a fiber, with a cluster of this shape.
   static void run(const Shape& shape, const std::function<void(VirtualCluster&)>& body);
@@ -29,22 +29,11 @@ class VirtualCluster : public Network {
   void set(const std::function<void(Settings&)>& change);
   std::filesystem::path journal(size_t server) const { return state(server).path() / "journal"; }
 
-  std::unique_ptr<Listener> listen(const std::string& address) override;
-  std::unique_ptr<Stream> connect(const std::string& address) override;
-
-  // Bytes take up to this long, and a write breaks its connection with this chance.
-  Duration jitter = 0ns;
-  double break_chance = 0;
-  std::mt19937_64 random;
-
  private:
-  class Port;
-
   State state(size_t server) const { return State(scratch_.path + "/" + serverName(cluster_, server)); }
 
   ScratchPath scratch_;
   Cluster cluster_;
-  std::map<std::string, Port*> ports_;
   std::map<size_t, std::optional<Group>> running_;
 
  public:

@@ -8,7 +8,7 @@ namespace {
 constexpr Shape kEmpty{.metadata_servers = 2, .data_servers = 4};
 constexpr uint64_t kUnit = kStripeAlignment;
 
-std::unique_ptr<Source> sourceOn(VirtualCluster& cluster) { return openSimfsSource({"simfs://mds:0"}, cluster); }
+std::unique_ptr<Source> sourceOn(VirtualCluster& cluster) { return openSimfsSource({"simfs://mds0:1"}, cluster); }
 Handle handleOf(const Source& source, Id id) { return {{source.info().root.id.high, id}}; }
 
 File makeFile(Client& client, ByteView name, uint32_t stripes) {

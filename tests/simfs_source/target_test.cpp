@@ -6,7 +6,7 @@ namespace {
 
 void withRoot(const std::function<void(Target&, TargetObject&)>& body) {
   VirtualCluster::run({.metadata_servers = 2, .data_servers = 2}, [&](VirtualCluster& cluster) {
-    const std::unique_ptr<Target> target = openSimfsTarget({"simfs://mds:0"}, std::nullopt, cluster);
+    const std::unique_ptr<Target> target = openSimfsTarget({"simfs://mds0:1"}, std::nullopt, cluster);
     body(*target, *target->open(target->root(), FileType::kDirectory));
   });
 }
@@ -31,6 +31,25 @@ TEST(SimfsTarget, WhatItReadsBackIsWhatItHolds) {
       wanted.xattrs = {{"user.c", "d"}};
     }
     EXPECT_FALSE(root.create("a", wanted, {}));
+  });
+}
+
+TEST(SimfsTarget, NamesThatAreAskedTogetherHaveTheirOwnStatuses) {
+  withRoot([](Target& /*target*/, TargetObject& root) {
+    std::vector<ByteView> names{"file", "link", "striped", "0", "1", "2", "3"};
+    root.create("file", {.type = FileType::kRegular, .size = 4}, {})->write({{{0, 4}}, "data"}, 4);
+    root.create("link", {.type = FileType::kSymlink, .link_target = "file"}, {});
+    root.create("striped", {.type = FileType::kDirectory, .layout = {.directory_stripes = 2}}, {});
+    for (const ByteView name : std::span(names).subspan(3)) root.create(name, {.type = FileType::kDirectory}, {});
+    const std::vector<FoundStatus> found = root.statusesOf(names);
+    ASSERT_EQ(found.size(), names.size());
+    for (size_t i = 0; i < names.size(); ++i) {
+      EXPECT_EQ(found[i].id, root.lookUp(names[i])->handle().id);
+      EXPECT_EQ(found[i].status, root.lookUp(names[i])->status());
+    }
+    EXPECT_EQ(found[0].status.size, 4);
+    names.emplace_back("missing");
+    EXPECT_TRUE(root.statusesOf(names).empty());
   });
 }
 

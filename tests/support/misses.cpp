@@ -55,9 +55,10 @@ bool Misses::hasRecord(ObjectId id, bool in_place) const {
   return false;
 }
 
-std::string Misses::check(Repository& repository, const Rota& earlier, const SnapshotInfo& info, const Oracle& oracle) {
+std::string Misses::check(Repository& repository, const RescanSchedule& earlier, const SnapshotInfo& info,
+                          const Oracle& oracle) {
   if (info.verdict != Verdict::kComplete) return {};
-  const Rota rota = readHandover(repository.load(info)).rota;
+  const RescanSchedule rescan_schedule = readHandover(repository.load(info)).rescan_schedule;
   const SnapshotRows rows(repository, info);
   std::set<ObjectId> lacking;
   for (Miss& miss : misses_) {
@@ -69,7 +70,8 @@ std::string Misses::check(Repository& repository, const Rota& earlier, const Sna
     mended_ += is_saved;
     const ObjectId swept = miss.made ? miss.made->parent : miss.id;
     if (is_saved || hasRecord(miss.id) || !oracle.stayedInside(swept) ||
-        rota.stretches[rota.placeOf(swept)].looked <= earlier.stretches[earlier.placeOf(swept)].looked)
+        rescan_schedule.stretches[rescan_schedule.placeOf(swept)].looked <=
+            earlier.stretches[earlier.placeOf(swept)].looked)
       continue;
     return fmt::format("object {} has had its turn in the rolling rescan, and lacks an unlogged change", swept.low);
   }

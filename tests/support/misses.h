@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/run/rota.h"
+#include "backup/run/rescan_schedule.h"
 #include "support/oracle.h"
 
 namespace sheaf {
@@ -19,9 +19,10 @@ class Misses {
   // move is none: the file may be deleted before the next night reads it.
   ~Misses();
 
-  // Describes one that a complete snapshot lacks, though its rota has moved on from `earlier` there. One whose
-  // object has a record during the night is the next night's.
-  std::string check(Repository& repository, const Rota& earlier, const SnapshotInfo& info, const Oracle& oracle);
+  // Describes one that a complete snapshot lacks, though its rescan schedule has moved on from `earlier` there. One
+  // whose object has a record during the night is the next night's.
+  std::string check(Repository& repository, const RescanSchedule& earlier, const SnapshotInfo& info,
+                    const Oracle& oracle);
 
   bool hasNames() const;
   uint64_t mended() const { return mended_; }

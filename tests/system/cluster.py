@@ -92,7 +92,7 @@ class Cluster:
                              for host in hosts.jobs]
             for machine in self.machines:
                 started.callback(machine.stop)
-            self.machines[0]("init", "--ledger", self.etcd.location)
+            self.machines[0].init(self.etcd.location)
             self.stop = started.pop_all().close
 
 

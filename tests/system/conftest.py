@@ -115,8 +115,7 @@ def sheaf(owned, tmp_path):
 @pytest.fixture
 def repo(sheaf):
     """The command, pointed at a new directory repository."""
-    sheaf("init")
-    sheaf.cheapen_key()
+    sheaf.init()
     return sheaf
 
 
@@ -181,6 +180,5 @@ def etcd(owned, needs_etcd):
 def s3_repo(owned, minio, etcd):
     """The command, pointed at a new repository on MinIO, with its ledger in etcd."""
     command = owned(Sheaf, minio.location(), minio.env)
-    command("init", "--ledger", etcd.location)
-    command.cheapen_key()
+    command.init(etcd.location)
     return command

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import itertools
 import re
+import select
 import socket
 import threading
 import time
@@ -20,12 +21,18 @@ Spoil = Callable[[int, str], Fault]
 Headers = dict[str, str]  # by their names in lower case
 
 
+def has_hung_up(client: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(client, select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
 class FaultyProxy(ThreadingHTTPServer):
     request_queue_size = 256
 
-    def __init__(self, folder: Path, upstream: str, spoil: Spoil) -> None:
-        super().__init__(("127.0.0.1", 0), Handler)
-        self.address = f"127.0.0.1:{self.server_port}"
+    def __init__(self, folder: Path, upstream: str, spoil: Spoil, host: str = "127.0.0.1") -> None:
+        super().__init__((host, 0), Handler)
+        self.address = f"{host}:{self.server_port}"
         self.upstream = upstream
         self.spoil = spoil
         # Likewise, by a request's method and path.
@@ -48,6 +55,8 @@ class FaultyProxy(ThreadingHTTPServer):
         self.denied: list[str] = []
         # Each passes one "late" request on.
         self.late: list[Callable[[], object]] = []
+        # How many requests their senders had given up by the time that they were passed on.
+        self.left = 0
         self.numbers = itertools.count()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -83,6 +92,7 @@ class Handler(BaseHTTPRequestHandler):
         fault = fault or self.server.spoil_path(self.command, self.path)
         if self.server.answer_to_conditions and "If-None-Match" in self.headers:
             fault = self.server.answer_to_conditions, "NotImplemented"
+        self.server.left += has_hung_up(self.connection)
         headers: Headers = {}
         if fault == "page":
             status, answer = 200, b"<html>Sorry, that is not allowed.</html>"
@@ -114,6 +124,9 @@ class Handler(BaseHTTPRequestHandler):
             self.send_response_only(status)
             for header in ({"content-length": str(len(answer))} | headers).items():
                 self.send_header(*header)
+            # An empty answer cannot be cut, so the client would send its next request on a connection that is closing.
+            if fault == "cut" and not answer:
+                self.send_header("connection", "close")
             self.end_headers()
             if self.command != "HEAD":
                 self.wfile.write(answer[:len(answer) // 2] if fault == "cut" else answer)

@@ -46,7 +46,7 @@ def environment(extra: Environment | None = None) -> dict[str, str]:
     ours: dict[str, str | None] = {
         name: value
         for name, value in os.environ.items()
-        if not name.startswith(("SHEAF_", "AWS_")) and not name.lower().endswith("_proxy")
+        if name == "SHEAF_BIN" or not name.startswith(("SHEAF_", "AWS_")) and not name.lower().endswith("_proxy")
     }
     ours |= {"AWS_CONFIG_FILE": os.devnull, "AWS_SHARED_CREDENTIALS_FILE": os.devnull}
     merged = {name: value for name, value in {**ours, **(extra or {})}.items() if value is not None}
@@ -118,14 +118,15 @@ class Background:
         """The whole JSON lines so far."""
         return Result(0, self.out.read_bytes().rpartition(b"\n")[0], b"").lines(kind)
 
-    def wait_for(self, kind: str, accept: Callable[[Line], bool] = lambda line: True) -> Line:
+    def wait_for(self, kind: str, accept: Callable[[Line], bool] = lambda line: True,
+                 seconds: float = COMMAND_TIMEOUT_SECONDS) -> Line:
         """The first line of that type that is accepted. Fails if the command ends without one."""
         def find() -> Line | None:
             running = self.running()
             found = next(filter(accept, self.lines(kind)), None)
             assert found or running, f"the command ended without such a {kind} line:\n{self.err.read_text()}"
             return found
-        return wait_until(find, f"a {kind} line", COMMAND_TIMEOUT_SECONDS)
+        return wait_until(find, f"a {kind} line", seconds)
 
     def pids(self, role: str = "") -> list[int]:
         """Its live processes, or those of one role: "job" or "walker"."""
@@ -187,8 +188,16 @@ class Sheaf:
     def __call__(self, *arguments: object, env: Environment | None = None, **options: Any) -> Result:
         return run(*self.prefix, BIN / "sheaf", *arguments, env={**self.env, **(env or {})}, **options)
 
+    def init(self, ledger: object = "") -> None:
+        """For a test that is not about `init`. Spares every command its scrypt, if the tests' programs are built."""
+        if (BIN / "cheap_init").exists():
+            run(*self.prefix, BIN / "cheap_init", ledger, env=self.env)
+        else:
+            self("init", *["--ledger", ledger] * bool(ledger))
+            self.cheapen_key()
+
     def cheapen_key(self) -> None:
-        """Spares the later commands their 0.4 s in scrypt, if the tests' own programs are built."""
+        """The same for a repository that a command has made."""
         if (BIN / "cheap_key").exists():
             run(*self.prefix, BIN / "cheap_key", env=self.env)
 

@@ -6,9 +6,13 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from mounts import SimfsMount
-from programs import Background, Line, Sheaf, Simfs, simfs, wait_until
+from programs import COMMAND_TIMEOUT_SECONDS, Background, Line, Result, Sheaf, Simfs, simfs, wait_until
 
 LAYOUT = "user.simfs.layout"
+# Without a log, a run waits for young stamps, half a minute at a time: between its passes, and several times in
+# each of three tries at the projects. How often depends on which directories the churn happens to hit.
+WAITS = {"relist/rest", "relist/pin", "relist/projects/pin"}
+LONGEST_RESCAN_SECONDS = 780
 
 
 @contextlib.contextmanager
@@ -29,6 +33,14 @@ def churning(filesystem: Simfs, *options: object) -> Iterator[Background]:
     yield churn
     assert churn.running(), churn.err.read_text()
     churn.kill()
+
+
+def back_up_under_churn(repo: Sheaf, url: object, *arguments: object) -> Result:
+    """The usual limit of a command holds for all but those waits."""
+    result = repo("backup", url, *arguments, "--json", code=None, timeout=LONGEST_RESCAN_SECONDS)
+    waited = sum(stage["seconds"] for stage in result.summary["stages"] if stage["name"] in WAITS)
+    assert result.summary["seconds"] - waited < COMMAND_TIMEOUT_SECONDS
+    return result
 
 
 def servers(url: object, kind: str = "mds") -> list[Line]:

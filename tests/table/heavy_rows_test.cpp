@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "table/block_runs.h"
 #include "table/fixture.h"
 
 namespace sheaf {
@@ -30,11 +31,13 @@ TEST(HeavyRows, ACursorHoldsFewOfThem) {
       append(table, writer.finish());
     }
     sink.storeIn(store);
-    for (const bool whole : {false, true}) {
+    for (const std::string_view way : {"by pages", "whole", "located"}) {
       SegmentCache cache(store, sealer, kMiB);
       TableReader reader(cache, table);
       const size_t before = bytesInUse();
-      Cursor rows = whole ? reader.scanWhole({}, Deletions::kHide) : reader.scan({});
+      Cursor rows = way == "by pages" ? reader.scan({})
+                    : way == "whole"  ? reader.scanWhole({}, Deletions::kHide)
+                                      : scanBlocks(cache, table, {}, locateBlocks(cache, table, {KeyRange{}})[0]);
       for (const auto& [key, value] : expected) {
         ASSERT_TRUE(rows.row() && rows.row()->key == key && rows.row()->value == Bytes(value.first, value.second));
         ASSERT_LT(bytesInUse(), before + kLayers / 4 * kMiB);

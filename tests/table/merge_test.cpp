@@ -2,6 +2,7 @@
 
 #include "engine/excerpt.h"
 #include "engine/local.h"
+#include "engine/merge_task.h"
 #include "engine/partition.h"
 #include "table/model.h"
 
@@ -173,6 +174,42 @@ TEST(Merge, TheFirstOfTwoPassesLeavesTheLargeLayersThoughTheSmallAreMore) {
     Merger merger;
     merger.run(model);
     EXPECT_EQ(merger.passes, 2);
+    EXPECT_LT(model.store.bytes_written, storedBytes(model.table) * 5 / 4);
+  });
+}
+
+TEST(Merge, TheFirstOfTwoPassesTakesAllCrumbs) {
+  simulate(1, [] {
+    Model model(1);
+    for (int layer = 0; layer < 100; ++layer) {
+      for (int rows = layer < 20 ? 2000 : 40; rows > 0; --rows)
+        model.add({Model::numberKey(model.random()), randomBytes(40), 1});
+      model.drain();
+    }
+    Stage stage{.tables = {{0, model.table}}};
+    ASSERT_TRUE(planMerge(stage, 0, 1));
+    EXPECT_EQ(stage.tables[0].size(), 20);
+  });
+}
+
+// With tiny segments, it is a first walk of a billion files.
+TEST(Merge, ALargeTableIsRewrittenOnceThoughItIsDeeperThanTheFanIn) {
+  simulate(1, [] {
+    const SmallTables small({.segment_bytes = 2 * kKiB});
+    Model model(1);
+    model.store.request_cost = 256;
+    for (int layer = 0; layer < 900; ++layer) {
+      for (int rows = layer < 150 ? 600 : 20; rows > 0; --rows)
+        model.buffer.add({Model::numberKey(model.random()), randomBytes(40), 1});
+      model.drain();
+    }
+    model.gather();
+    ASSERT_TRUE(hasList(model.table));
+    const uint64_t rows = rowCount(model.table);
+    model.store.bytes_written = 0;
+    Merger merger;
+    merger.run(model);
+    EXPECT_EQ(rowCount(model.table), rows);
     EXPECT_LT(model.store.bytes_written, storedBytes(model.table) * 5 / 4);
   });
 }
@@ -366,6 +403,55 @@ TEST(Merge, IsCheapInRequests) {
     uint64_t rows = 0;
     for (const Segment& segment : model.table) rows += segment.rows;
     EXPECT_EQ(rows, kDrains * 500);
+  });
+}
+
+// Each walker has stayed in one part of the keys.
+TEST(Merge, FetchesSegmentsThatFollowEachOtherSideBySide) {
+  for (const uint64_t rows : {100, 3000}) {
+    simulate(1, [rows] {
+      Model model(1);
+      model.store.request_cost = kMiB;
+      for (uint64_t layer = 0; layer < 120; ++layer) {
+        for (uint64_t i = 0; i < rows; ++i)
+          model.add({Model::numberKey(layer * rows + model.random() % (rows * 8)), randomBytes(40), layer + 1});
+        model.drain();
+      }
+      model.store.before = [](std::string_view call, auto&) {
+        if (call == "get") sleepFor(20ms);
+      };
+      const Instant began = now();
+      Merger().run(model);
+      EXPECT_LT((now() - began) / 20ms, 30);
+      expectUnchanged(model, Deletions::kShow);
+    });
+  }
+}
+
+TEST(Merge, AGroupOfAHugeMergeTakesLargerPieces) {
+  simulate(1, [] {
+    const SmallTables small({.segment_bytes = 512 * kKiB});
+    Model model(1);
+    model.store.request_cost = 64 * kKiB;
+    for (int layer = 0; layer < 64; ++layer) {
+      for (int i = 0; i < 400; ++i) model.buffer.add({Model::numberKey(model.random()), randomBytes(500)});
+      model.drain();
+    }
+    const Table layers = model.table;
+    const auto readsAmong = [&](uint64_t groups) {
+      Stage stage{.tables = {{0, layers}}};
+      planMerge(stage, 0, 1);
+      auto merge = decode<Merge>(stage.tasks.at(0).state);
+      merge.whole_work *= groups;
+      Merger merger;
+      merger.first = {makeTask(kMergeKind, merge)};
+      model.table = {};
+      model.store.reads = 0;
+      merger.run(model);
+      EXPECT_EQ(rowCount(model.table), rowCount(layers));
+      return model.store.reads;
+    };
+    EXPECT_LT(readsAmong(100), readsAmong(1) / 2);
   });
 }
 

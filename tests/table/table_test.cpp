@@ -1,3 +1,6 @@
+#include <ranges>
+
+#include "table/block_runs.h"
 #include "table/model.h"
 #include "table/segment_cache.h"
 
@@ -50,7 +53,29 @@ void expectJoinAgrees(Model& model, TableReader& reader, Deletions deletions, ui
   expectSeeksAgree(model, reader.scanKeys(planned, deletions), expected, randomKeys(model, keys));
 }
 
+void expectLocatedBlocksAgree(Model& model, uint64_t keys) {
+  Table segments;
+  forEachSegment(model.store, model.sealer, model.table, [&](Segment each) { segments.push_back(std::move(each)); });
+  std::vector<KeyRange> ranges{{}};
+  for (const Bytes& cut : randomKeys(model, keys) | std::views::take(5)) {
+    if (cut.empty()) continue;
+    ranges.back().to = cut;
+    ranges.push_back({cut});
+  }
+  const std::vector<std::vector<BlockRun>> runs = locateBlocks(model.cache, segments, ranges);
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    SegmentCache cold(model.store, model.sealer);
+    const Table inputs = overlapping(segments, ranges[i]);
+    const Model::Cells expected = model.expected(ranges[i], Deletions::kShow);
+    const uint64_t before = model.store.reads;
+    EXPECT_TRUE(Model::readAll(scanBlocks(cold, inputs, ranges[i], runs[i])) == expected);
+    EXPECT_LE(model.store.reads - before, inputs.size());
+    expectSeeksAgree(model, scanBlocks(cold, inputs, ranges[i], runs[i]), expected, randomKeys(model, keys));
+  }
+}
+
 void expectAgreement(Model& model, uint64_t keys) {
+  expectLocatedBlocksAgree(model, keys);
   TableReader reader(model.cache, model.table);
   parallelFor(6, 6, [&](size_t i) {
     const Deletions deletions = i % 2 == 0 ? Deletions::kHide : Deletions::kShow;
@@ -194,6 +219,48 @@ TEST(Table, AJoinFetchesItsBlocksSideBySideAndNearOnesTogether) {
     far.join(0, FarTable::kRows, 10);
     EXPECT_LT(store.reads, 40);
     EXPECT_LE(store.bytes_read, storedBytes(far.table));
+  });
+}
+
+TEST(Table, AJoinBridgesWiderGapsWhereItNeedsMostOfWhatItFetches) {
+  simulate(1, [] {
+    FarTable far;
+    uint64_t rows_in_gap = 96 * kKiB * FarTable::kRows / storedBytes(far.table);
+    // Of every so many rows, the first are wanted. Returns the requests.
+    const auto fetch = [&](uint64_t wanted) {
+      std::vector<Bytes> keys;
+      for (uint64_t i = 0; i < 10 * (wanted + rows_in_gap); ++i) {
+        if (i % (wanted + rows_in_gap) < wanted) keys.push_back(Model::numberKey(2 * i));
+      }
+      SegmentCache cache(far.model.store, far.model.sealer);
+      far.model.store.reads = 0;
+      TableReader(cache, far.table).prefetch(keys);
+      return far.model.store.reads;
+    };
+    EXPECT_GE(fetch(1), 10);
+    EXPECT_LE(fetch(2 * rows_in_gap), 3);
+    rows_in_gap *= 2;
+    EXPECT_GE(fetch(rows_in_gap / 4), 10);
+    EXPECT_LE(fetch(rows_in_gap / 2), 3);
+  });
+}
+
+TEST(Table, AJoinBridgesWiderGapsIfAllJoinsTogetherAreDense) {
+  simulate(1, [] {
+    FarTable far;
+    const uint64_t rows_in_gap = 96 * kKiB * FarTable::kRows / storedBytes(far.table);
+    std::vector<Bytes> keys(10);
+    for (uint64_t i = 0; i < keys.size(); ++i) keys[i] = Model::numberKey(2 * i * rows_in_gap);
+    const auto requestsAmong = [&](uint64_t all_keys) {
+      SegmentCache cache(far.model.store, far.model.sealer);
+      TableReader reader(cache, far.table);
+      reader.expectJoinsOf(all_keys);
+      far.model.store.reads = 0;
+      reader.prefetch(keys);
+      return far.model.store.reads;
+    };
+    EXPECT_GE(requestsAmong(FarTable::kRows / 100), 10);
+    EXPECT_EQ(requestsAmong(FarTable::kRows / 10), 2);
   });
 }
 

@@ -191,7 +191,7 @@ TEST(Publishing, NeitherJunkNorAVoteForADamagedManifestStopsIt) {
   });
 }
 
-TEST(Publishing, AnExtractOwesNoTwinBeforeItsRunHasEnded) {
+TEST(Publishing, AnExtractNeedsNoTwinBeforeItsRunHasEnded) {
   simulate(1, [] {
     Paused site;
     site.amend = [](Snapshot& snapshot) { snapshot.info.bytes_added = 0; };

@@ -24,8 +24,8 @@ void giveName(CatchUpTools& tools, Step& step, const Place& place, const NameRow
   markNamed(step, row.id);
   if (row.type == FileType::kDirectory) doubtPath(tools.walk, row.id, step);
   if (!tools.walk.hasUnseenEntries(row.id) || tools.walk.hasUnseenEntries(place.parent)) return;
-  // It has turned up too late to be read. In a look, nothing but the lack of time need have kept it from view.
-  if (tools.walk.state.closing.look.marked) return putUnlisted(step, row.id, kPostponed.error);
+  // It has turned up too late to be read. In a rescan, nothing but the lack of time need have kept it from view.
+  if (tools.walk.state.wind_down.rescan_progress.marked) return putUnlisted(step, row.id, kPostponed.error);
   hideEntries(row.id, {Outcome::kHidden}, step);
 }
 
@@ -35,7 +35,7 @@ void putRenamed(CatchUpTools& tools, ObjectId id, const MovedObject& moved, cons
   giveName(tools, step, place, {id, moved.type});
   putNote(step, {.reason = Note::kRenamed, .id = id, .place = place});
   // The next run may read no record of the object, as when it only succeeded another.
-  oweLookup(step, tools.walk.state, place);
+  leaveOutstandingLookup(step, tools.walk.state, place);
 }
 
 // One choice of one directory. The least is tried first.
@@ -117,11 +117,13 @@ void arbitrateFile(CatchUpTools& tools, ObjectId id, MovedObject moved, Step& st
   if (moved.unsure && moved.names > 1) putNote(step, {.reason = Note::kStillChanging, .id = id});
 }
 
-// The names that the rows' keys begin with, and the ways up from them.
+// The names that the rows' keys begin with, and the ways up from them. A file that has claimed its name was checked
+// then.
 void prefetchPlaces(CatchUpTools& tools, Rows rows) {
   std::vector<Bytes> names;
   std::vector<ObjectId> parents;
   for (const BatchRow& row : rows) {
+    if (!decode<MovedObject>(row.value).claimed.empty()) continue;
     const Place place = parsePlaceKey(row.key).first;
     names.push_back(nameKey(place.parent, place.name));
     parents.push_back(place.parent);

@@ -29,10 +29,11 @@ bool writtenLate(CatchUpTools& tools, ObjectId tag, const Attributes& live) {
 
 void askAgain(const CatchUpTools& tools, const Place& place, const NameRow& row, Step& step) {
   if (tools.state.rule_rounds < kMostRuleRounds) return step.put(kDirtyPlaces, placeKey(place), {});
-  oweLookup(step, tools.walk.state, place);
+  leaveOutstandingLookup(step, tools.walk.state, place);
   if (!row.excluded) return;
   // Then the rounds have asked nothing, so nothing has failed.
-  if (!tools.context.source.allows(ClosingSource::Calls::kNames)) return putLookupFailed(step, place, kPostponed.error);
+  if (!tools.context.source.allows(WindDownSource::Calls::kNames))
+    return putLookupFailed(step, place, kPostponed.error);
   putNote(step, {.reason = Note::kLookupFailed, .place = place, .error = EAGAIN});
 }
 

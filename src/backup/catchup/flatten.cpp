@@ -1,8 +1,9 @@
 #include "backup/catchup/flatten.h"
 
 #include "backup/catchup/logs.h"
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 #include "backup/walk/walk.h"
+#include "engine/merge.h"
 
 namespace sheaf {
 namespace {
@@ -36,13 +37,16 @@ bool wantsExcerpts(Planner& run) {
   const Table objects = tableOf(run.stage.tables, kObjectsTable);
   const uint64_t least = std::min(kLeastRequests * run.context.repository.store().requestCostBytes(),
                                   kLeastSegments * tableShape().segment_bytes);
-  return !run.state.base && run.state.logged && !isClosing(run) && !run.has(kCoveredNames) &&
+  return !run.state.base && run.state.logged && !isWindingDown(run) && !run.has(kCoveredNames) &&
          !run.has(kCoveredObjects) && overlapDepth(objects) > kFlatEnough && storedBytes(objects) >= least;
 }
 
 void thinCatalog(Planner& run) {
-  const auto isDeep = [&](TableId id) { return overlapDepth(run.stage.tables[id]) > run.stage.merge_fan_in; };
-  if (isDeep(kNamesTable) || isDeep(kObjectsTable)) run.mergeCatalog(run.stage.merge_fan_in, 1);
+  size_t spared = 1;
+  for (const TableId id : {kNamesTable, kObjectsTable}) {
+    if (flattensInOnePass(run.stage, id)) spared = std::max(spared, overlapDepth(run.stage.tables[id]));
+  }
+  run.mergeCatalog(std::max(spared, run.stage.merge_fan_in), 1);
 }
 
 void planWantedKeys(Planner& run) {

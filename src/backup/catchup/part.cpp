@@ -7,7 +7,7 @@
 #include "backup/catchup/silent_logs.h"
 #include "backup/catchup/worker.h"
 #include "backup/catchup/writers.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 #include "backup/walk/part.h"
 #include "backup/walk/unseen.h"
 
@@ -34,7 +34,7 @@ const BackupRow kPlacingHanging[] = {
 BackupRows countingSkippedWriters() {
   return {
     {.id = "writers/skipped", .shown = "reading logs", .writes = {kDirtyObjects}, .plan = planCountingWriters,
-     .chores = kSummingWriters},
+     .follow_ups = kSummingWriters},
   };
 }
 
@@ -48,7 +48,7 @@ BackupRows flattening() {
   };
 }
 
-BackupRows refreshing(const Chores& chores) {
+BackupRows refreshing(const FollowUps& follow_ups) {
   return {
     {.id = "catch-up/new rules", .shown = "excluding", .flags = kNewRules, .due = followsLogWithNewRules,
      .writes = {kDirtyPlaces}, .plan = planNewRules},
@@ -68,15 +68,15 @@ BackupRows refreshing(const Chores& chores) {
      .reads = {kCatalog, kCoveredObjects, kCopiedObjects}, .consults = joined({walkReads(), {kLateMarks}}),
      .drains = {kDirtyObjects},
      .writes = joined({walkWrites(), {kArrivals, kBaseObjectsTable, kCarriedWriters, kDirtyPlaces, kUnnamed}}),
-     .plan = planJoin<BackupTask::kJoinObjects>, .chores = chores.reading, .finish = endRefreshingObjects},
+     .plan = planJoin<BackupTask::kJoinObjects>, .follow_ups = follow_ups.reading, .finish = endRefreshingObjects},
     {.id = "catch-up/names", .shown = "refreshing", .due = has<kDirtyPlaces>,
      .reads = {kCatalog, kArrivals, kCoveredNames, kCopiedNames},
      .consults = joined({walkReads(), {kCarriedWriters, kLateMarks, kLateTags, kLateWrites}}), .drains = {kDirtyPlaces},
      .writes = joined({walkWrites(), {kBaseNamesTable, kEarlyNames, kNewNamesTable, kUnnamed}}),
-     .plan = planJoin<BackupTask::kJoinNames>, .chores = chores.reading},
-    {.id = "catch-up/later", .shown = "refreshing", .flags = kPostponedWork, .chores = chores.postponed},
+     .plan = planJoin<BackupTask::kJoinNames>, .follow_ups = follow_ups.reading},
+    {.id = "catch-up/later", .shown = "refreshing", .flags = kPostponedWork, .follow_ups = follow_ups.postponed},
     {.id = "catch-up/passed", .shown = "refreshing", .due = mayHavePassedUnseen, .reads = {kCatalog, kUnseenTable},
-     .consults = walkReads(), .writes = walkWrites(), .plan = planTakingPassed, .chores = chores.reading},
+     .consults = walkReads(), .writes = walkWrites(), .plan = planTakingPassed, .follow_ups = follow_ups.reading},
   };
 }
 
@@ -88,13 +88,13 @@ BackupRows readingLateRecords() {
   };
 }
 
-BackupRows settling(const Chores& chores) {
+BackupRows settling(const FollowUps& follow_ups) {
   return {
     {.id = "catch-up/follow", .shown = "following", .due = has<kLateMarks>,
      .reads = {kCatalog, kLateMarks, kDeadObjects},
      .consults = joined({walkReads(), {kCarriedWriters, kLateTags, kLateWrites}}),
-     .writes = joined({walkWrites(), {kBaseObjectsTable, kDeadObjects, kUnnamed}}),
-     .plan = planJoin<BackupTask::kFollow>, .chores = chores.reading, .finish = endFollowing},
+     .writes = joined({walkWrites(), {kBaseNamesTable, kBaseObjectsTable, kDeadObjects, kUnnamed}}),
+     .plan = planJoin<BackupTask::kFollow>, .follow_ups = follow_ups.reading, .finish = endFollowing},
     {.id = "catch-up/migrated", .shown = "following", .due = has<kLateMigrations>,
      .reads = {kCatalog, kLateMigrations, kDeadObjects}, .writes = {kNotesTable},
      .plan = planJoin<BackupTask::kCountLateMigrations>,
@@ -119,7 +119,7 @@ BackupRows settling(const Chores& chores) {
          kSuspects}, .plan = readMovesSinceRanking, .jumps = {{gapStartsOver, "open/after a gap"}}},
     {.id = "catch-up/first places", .shown = "settling", .due = hasManyContestedDirectories, .reads = {kCatalog},
      .drains = {kContestedDirectories}, .writes = {kCatalog, kContestedDirectories, kHangingTable, kUnnamed},
-     .plan = planGivingFirstPlaces, .chores = kPlacingHanging, .repeats = true},
+     .plan = planGivingFirstPlaces, .follow_ups = kPlacingHanging, .repeats = true},
     {.id = "catch-up/places", .shown = "settling", .due = has<kContestedDirectories>, .reads = {kCatalog},
      .drains = {kContestedDirectories}, .writes = {kCheckedDirectories}, .plan = planJoin<BackupTask::kCheckPlaces>},
     {.id = "catch-up/directories", .shown = "settling", .due = has<kCheckedDirectories>,
@@ -132,7 +132,7 @@ BackupRows settling(const Chores& chores) {
      .plan = planArbitratingFiles, .repeats = true},
     {.id = "catch-up/guard", .shown = "seal", .due = has<kSuspects>, .reads = {kCatalog, kLateHistory, kSuspects},
      .writes = {kCatalog, kNotesTable, kOrphanTable, kRevisitTable}, .plan = planJoin<BackupTask::kGuard>},
-    {.id = "catch-up/end", .shown = "seal", .plan = endCatchUp, .chores = chores.reading_and_tidying,
+    {.id = "catch-up/end", .shown = "seal", .plan = endCatchUp, .follow_ups = follow_ups.reading_and_tidying,
      .jumps = {{nullptr, "reread"}}},
   };
 }
@@ -140,7 +140,7 @@ BackupRows settling(const Chores& chores) {
 BackupRows countingCopiedWriters() {
   return {
     {.id = "writers/copied", .shown = "reading logs", .due = leftCopiesUnread, .writes = {kDirtyObjects},
-     .plan = planCountingCopiedWriters, .chores = kSummingWriters},
+     .plan = planCountingCopiedWriters, .follow_ups = kSummingWriters},
   };
 }
 // clang-format on

@@ -11,10 +11,10 @@ BackupRows countingSkippedWriters();
 // Merges a first walk's catalog, with or without a log.
 BackupRows flattening();
 // Reads the logs up to the cuts, and takes what they name.
-BackupRows refreshing(const Chores& chores);
+BackupRows refreshing(const FollowUps& follow_ups);
 BackupRows readingLateRecords();
 // Follows what has moved meanwhile, and gives each object its places.
-BackupRows settling(const Chores& chores);
+BackupRows settling(const FollowUps& follow_ups);
 BackupRows countingCopiedWriters();
 
 void addCatchUpTasks(TaskKinds& kinds, const TaskContext& task);

@@ -110,7 +110,7 @@ void takeBack(CatchUpTools& tools, ObjectId id, const Place& place, Step& step) 
 void keepPlace(CatchUpTools& tools, const LateObject& object, const Place& kept, Step& step) {
   for (const Place& place : object.places) {
     if (place != kept) takeBack(tools, object.id, place, step);
-    oweLookup(step, tools.walk.state, place);
+    leaveOutstandingLookup(step, tools.walk.state, place);
   }
   // A listing may have given the row to whatever arrived there later.
   putName(step, kept, {object.id, object.type});
@@ -175,12 +175,12 @@ void chooseLinks(CatchUpTools& tools, const LateObject& file, MovedObject& moved
   if (moved.looked_up) step.count(kLinksCounter);
 }
 
-// A night that closes, lacks a server or cannot read a file may not know how many links that has. And no count tells
-// which of the names that could not be looked up has gone. So the seal decides (backup/keep/names.h).
+// A night that winds down, lacks a server or cannot read a file may not know how many links that has. And no count
+// tells which of the names that could not be looked up has gone. So the seal decides (backup/keep/names.h).
 bool countCannotDecide(const CatchUpTools& tools, const LateObject& file) {
   if (file.directory()) return false;
   const auto is_doubted = [&](const Place& place) { return file.moves.doubted.contains(place); };
-  return !tools.walk.source.allows(ClosingSource::Calls::kAll) ||
+  return !tools.walk.source.allows(WindDownSource::Calls::kAll) ||
          (file.empty() && (file.links == 0 || tools.walk.state.missesRecords())) ||
          (file.places.size() > 1 && std::ranges::all_of(file.places, is_doubted));
 }
@@ -199,7 +199,7 @@ void contest(CatchUpTools& tools, const LateObject& object, Step& step) {
     }
   }
   moved.choices = rankChoices(object, std::move(taken_back));
-  for (const Place& place : moved.choices) oweLookup(step, tools.walk.state, place);
+  for (const Place& place : moved.choices) leaveOutstandingLookup(step, tools.walk.state, place);
   // Arbitration may piece together a path that never existed, so the rules have their say before.
   std::erase_if(moved.choices, [&](const Place& place) { return tools.excluded(place, object.id, object.type, step); });
   if (object.linked()) chooseLinks(tools, object, moved, step);

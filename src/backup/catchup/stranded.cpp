@@ -67,7 +67,7 @@ void countIfStranded(CatchUpTools& tools, Rows group, Step& step) {
     const std::optional<Place> branch = newbornBranch(tools, place.parent, step);
     if (!branch) continue;
     if (hasOlderPlace(tools, keyId(group[0].key), names.all, step)) return;
-    if (tools.state.retakes < kMostRetakesForStranded && tools.context.source.allows(ClosingSource::Calls::kAll))
+    if (tools.state.retakes < kMostRetakesForStranded && tools.context.source.allows(WindDownSource::Calls::kAll))
       return step.count(kStrandedCounter);
     // The seal would drop a note on the plain name, if an earlier holder gets that back.
     return putNote(step, {.reason = Note::kSlipped, .place = placeWithIdSuffix(tools.catalog, *branch, place.parent)});

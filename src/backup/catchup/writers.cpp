@@ -11,7 +11,7 @@ namespace {
 Partitioning summing(size_t width) { return {BackupTask::kSumWriters, 32768, kIdBytes, shareOf(width, 8)}; }
 
 bool caughtUp(const BackupState& state) {
-  return state.logged && state.catch_up.persistent && !state.catch_up.undone && !state.closing.lost_log;
+  return state.logged && state.catch_up.persistent && !state.catch_up.undone && !state.wind_down.lost_log;
 }
 
 // Up to which the count is known once the run has ended.
@@ -75,7 +75,7 @@ void planCountingWriters(Planner& run) {
   BackupState& state = run.state;
   planCountingCopiedWriters(run);
   ChangeLog* log = run.context.source.changeLog();
-  if (log == nullptr || !log->persistent() || !(state.logged || state.closing.goes_on)) return;
+  if (log == nullptr || !log->persistent() || !(state.logged || state.wind_down.goes_on)) return;
   const LogsResume from = state.writers.counted.value_or(LogsResume{});
   LogsResume to{state.catch_up.logs, state.catch_up.opened, run.context.parameters.reader};
   if (!state.logged) {
@@ -89,7 +89,7 @@ void planCountingWriters(Planner& run) {
     if (!state.logged) {
       std::optional<LogPosition> end = logs.end(each);
       if (end && !logs.hasReader(each, counted.value_or(*end))) end.reset();
-      state.closing.look.lost_reader |= !end && !logs.isSilent(each);
+      state.wind_down.rescan_progress.lost_reader |= !end && !logs.isSilent(each);
       to.position[each] = end.value_or(LogPosition{});
     }
     // A gap costs only the records that it has swallowed.
@@ -136,7 +136,7 @@ void handOnWriters(const Planner& run, Handover& next) {
 void clearCounted(BackupContext& context, const BackupState& state) {
   ChangeLog* log = context.source.changeLog();
   const std::optional<LogsResume> place = countedPlace(state);
-  const bool has_read = state.logged || state.closing.goes_on;
+  const bool has_read = state.logged || state.wind_down.goes_on;
   if (!has_read || !place || log == nullptr || log->logs() != place->logs) return;
   CatchUpState own = state.catch_up;
   Logs logs = Logs::noting(context, own);

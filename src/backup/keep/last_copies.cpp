@@ -65,7 +65,7 @@ void splitOff(Walk& walk, Predecessors& predecessors, ObjectId id, ObjectId form
     eraseName(step, place, {id, FileType::kRegular});
     putName(step, place, {stand_in, FileType::kRegular});
     if (lackOf(note).isPending()) putLookupFailed(step, place, note.error);
-    oweLookup(step, walk.state, place);
+    leaveOutstandingLookup(step, walk.state, place);
   }
   file.copy->old = !lackOf(note).isPending();
   file.copy->attributes.links = file.places.size();

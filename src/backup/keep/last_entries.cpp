@@ -106,7 +106,7 @@ void findHeir(Walk& walk, Predecessors& predecessors, const Note& note, Step& st
     step.erase(kNotesTable, noteKey(note));
     putNote(step, {.reason = Note::kHidden, .id = id, .error = kCovered.error});
   }
-  if (walk.state.logged) oweVisit(step, id, FileType::kDirectory);
+  if (walk.state.logged) leaveOutstandingVisit(step, id, FileType::kDirectory);
   // A name that is pending stays so, since no later night could look for a stand-in.
   const int error = one_name && !lackOf(note).isPending() ? note.error : 0;
   inherit(walk, {{{id}, kRescan, walk.filter.stateAt(*walk.catalog.path(id))}, names, error}, step);

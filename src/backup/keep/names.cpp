@@ -112,7 +112,7 @@ std::set<Place> NameJudge::unseen(ObjectId id) {
 }
 
 bool isCutShort(const Walk& walk) {
-  return !walk.source.allows(ClosingSource::Calls::kAll) || walk.state.missesRecords();
+  return !walk.source.allows(WindDownSource::Calls::kAll) || walk.state.missesRecords();
 }
 
 bool hasMovedBefore(Walk& walk, ObjectId id, const ObjectRecord& record, size_t seen) {
@@ -139,7 +139,7 @@ void raiseCount(ObjectId id, ObjectRecord record, size_t names, Step& step) {
   // Its version need not show that the count is another, so the next run looks again.
   record.settled = false;
   step.put(kObjectsTable, recordKey(id), encodeRecord(record));
-  oweVisit(step, id, record.attributes.type);
+  leaveOutstandingVisit(step, id, record.attributes.type);
 }
 
 void keepAllNames(ObjectId id, ObjectRecord record, Step& step) {

@@ -2,7 +2,7 @@
 
 #include "backup/keep/last_copies.h"
 #include "backup/keep/tidy.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 #include "backup/walk/unseen.h"
 
 namespace sheaf {
@@ -14,15 +14,15 @@ bool rescanLeftOrphans(Planner& run) { return walks(run) && !run.state.firstWalk
 }  // namespace
 
 // clang-format off
-BackupRows mending(const Chores& chores) {
+BackupRows mending(const FollowUps& follow_ups) {
   return {
     {.id = "walk/mend", .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog},
-     .writes = {kCatalog, kNotesTable, kOrphanTable}, .plan = planMending, .chores = chores.reading_and_tidying},
+     .writes = {kCatalog, kNotesTable, kOrphanTable}, .plan = planMending, .follow_ups = follow_ups.reading_and_tidying},
     {.id = "walk/below unlisted", .shown = "walk", .due = leftSubtreesUnseen,
      .reads = {kCatalog, kUnlistedTable, kWalkedTable}, .writes = {kCatalog, kOrphanTable, kUnseenTable},
-     .plan = planBelowUnlisted, .chores = chores.reading},
+     .plan = planBelowUnlisted, .follow_ups = follow_ups.reading},
     {.id = "walk/mend again", .shown = "walk", .due = rescanLeftOrphans, .reads = {kCatalog},
-     .writes = {kCatalog, kNotesTable, kOrphanTable}, .plan = planMending, .chores = chores.reading_and_tidying,
+     .writes = {kCatalog, kNotesTable, kOrphanTable}, .plan = planMending, .follow_ups = follow_ups.reading_and_tidying,
      .finish = endWalking, .jumps = {{walkWasCutShort, "open/after a gap"}, {hasLog, "catch-up/new rules"}}},
   };
 }

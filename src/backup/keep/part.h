@@ -7,7 +7,7 @@
 namespace sheaf {
 
 // After a walk over an older catalog.
-BackupRows mending(const Chores& chores);
+BackupRows mending(const FollowUps& follow_ups);
 BackupRows keepingLastCopies();
 
 void addKeepTasks(TaskKinds& kinds, const TaskContext& task);

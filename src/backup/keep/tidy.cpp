@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "backup/keep/last_entries.h"
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/unseen.h"
 #include "base/fiber.h"
@@ -106,12 +106,24 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   std::ranges::sort(keys);
   for (std::span<const Bytes> rest(keys); !rest.empty();) {
     const std::span<const Bytes> some = rest.first(std::min(rest.size(), CatalogView::kMostPrefetched));
-    std::vector<ObjectId> ids(some.size());
-    std::ranges::transform(some, ids.begin(), keyId);
-    catalog_.prefetchWaysUp(std::move(ids));
+    prefetch(some);
     parallelFor(some.size(), kAtOnce, [&](size_t i) { tidyOne(some[i], step); });
     rest = rest.subspan(some.size());
   }
+}
+
+void Tidier::prefetch(std::span<const Bytes> keys) {
+  std::vector<Bytes> ids;
+  for (const Bytes& key : keys) ids.push_back(key.substr(0, kIdBytes));
+  catalog_.objects.prefetch(std::move(ids));
+  std::vector<ObjectId> climbing;
+  for (const Bytes& key : keys) {
+    // A file that may be nameless stays if it has any name at all.
+    const std::optional<ObjectRecord> record = catalog_.record(keyId(key));
+    if (key.size() > kIdBytes || !record || record->attributes.type == FileType::kDirectory)
+      climbing.push_back(keyId(key));
+  }
+  catalog_.prefetchWaysUp(std::move(climbing));
 }
 
 void Tidier::tidyOne(ByteView key, Step& step) {
@@ -301,7 +313,7 @@ void Tidier::trimNames(ObjectId id, Step& step) {
   for (const Place& place : places | std::views::drop(keeps)) {
     takeName(id, place, step);
     if (file) putNote(step, {.reason = Note::kSlipped, .place = place});
-    oweLookup(step, state_, place);  // it may be the true one
+    leaveOutstandingLookup(step, state_, place);  // it may be the true one
   }
 }
 

@@ -31,6 +31,7 @@ class Tidier {
 
  private:
   void tidy(const KeyRange& range, Step& step);
+  void prefetch(std::span<const Bytes> keys);
   void tidyOne(ByteView key, Step& step);
   void drop(ByteView task, Step& step);
   void mendBacklinks(const KeyRange& range, Step& step);

@@ -2,7 +2,7 @@
 
 #include "backup/list/following.h"
 #include "backup/relist/proof.h"
-#include "backup/run/stirs.h"
+#include "backup/run/change_signs.h"
 #include "backup/walk/scans.h"
 
 namespace sheaf {
@@ -20,21 +20,22 @@ void findNameless(Walk& walk, const KeyRange& range, Step& step) {
   });
 }
 
-void stirProjects(Walk& walk, const KeyRange& range, Step& step) {
+void markChangedProjects(Walk& walk, const KeyRange& range, Step& step) {
   TableReader names(walk.cache, namesSinceList(walk.tables, walk.state));
-  if (spawnPartitions(names, range, partitioningOf(BackupTask::kStirProjects, walk.source.info().width), step)) return;
+  if (spawnPartitions(names, range, partitioningOf(BackupTask::kMarkChangedProjects, walk.source.info().width), step))
+    return;
   ObjectId last;
   for (Cursor rows = names.scan(range, Deletions::kShow); rows.row(); rows.next()) {
     const ObjectId parent = keyId(rows.row()->key);
     if (rows.row()->stamp > walk.state.list.stamp && std::exchange(last, parent) != parent)
-      stir(step, parent, Stir::kSinceLook);
+      noteChange(step, parent, ChangeSign::kSinceRescan);
   }
 }
 
 }  // namespace
 
 bool mayHaveDroppedDirectories(Planner& run) {
-  return !run.state.list.in_look && !run.state.relist.surveyed && !owesSurvey(run) && !hasExactList(run) &&
+  return !run.state.list.in_rescan && !run.state.relist.surveyed && !hasSurveyLeft(run) && !hasExactList(run) &&
          run.has(kOrphanTable);
 }
 
@@ -42,20 +43,20 @@ void planFindingNameless(Planner& run) {
   run.partition(kOrphanTable, partitioningOf(BackupTask::kFindNameless, run.width));
 }
 
-bool changedNamesInLook(Planner& run) {
-  return run.state.list.in_look && !namesSinceList(run.stage.tables, run.state).empty();
+bool changedNamesInRescan(Planner& run) {
+  return run.state.list.in_rescan && !namesSinceList(run.stage.tables, run.state).empty();
 }
 
-void planStirringProjects(Planner& run) {
-  // The look's names are no longer those of its beginning.
-  run.state.closing.look.disturbed = true;
+void planMarkingChangedProjects(Planner& run) {
+  // The rescan's names are no longer those of its beginning.
+  run.state.wind_down.rescan_progress.disturbed = true;
   planPartitions(run.cache, namesSinceList(run.stage.tables, run.state),
-                 partitioningOf(BackupTask::kStirProjects, run.width), run.stage.tasks);
+                 partitioningOf(BackupTask::kMarkChangedProjects, run.width), run.stage.tasks);
 }
 
 void addChangedNameTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kFindNameless, walk, findNameless);
-  kinds.add(BackupTask::kStirProjects, walk, stirProjects);
+  kinds.add(BackupTask::kMarkChangedProjects, walk, markChangedProjects);
 }
 
 }  // namespace sheaf

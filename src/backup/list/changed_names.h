@@ -13,8 +13,8 @@ namespace sheaf {
 bool mayHaveDroppedDirectories(Planner& run);
 void planFindingNameless(Planner& run);
 // In a look, each such name takes the proof from its project.
-bool changedNamesInLook(Planner& run);
-void planStirringProjects(Planner& run);
+bool changedNamesInRescan(Planner& run);
+void planMarkingChangedProjects(Planner& run);
 
 void addChangedNameTasks(TaskKinds& kinds, Walk& walk);
 

@@ -4,9 +4,9 @@
 // object looked at. Then each directory among them is listed again. A directory that is new, or has a new name, is
 // rescanned with all that lies below it.
 //
-// A night that has followed its whole list before it closes has saved or listed all that this names, so the next list
-// starts from its snapshot. The later nights of a long look (backup/night/look.h) follow their lists too, for what
-// changes behind the look. If each has, the night after the look needs no rescan.
+// A night that has followed its whole list before it winds down has saved or listed all that this names, so the next
+// list starts from its snapshot. The later nights of a long rescan (backup/night/long_rescan.h) follow their lists too,
+// for what changes behind the look. If each has, the night after the look needs no rescan.
 
 #include "backup/walk/plan.h"
 
@@ -25,7 +25,7 @@ Table adoptHints(Planner& run);
 void keepLateHints(Planner& run);
 // Once the view is dated. Those of earlier lists stay too, until a view is newer than the end of the last run.
 void handOnOlderHints(Planner& run);
-// For a list that may stand for any file: a task's part, and then the lead's. A look leaves it to another rescan.
+// For a list that may stand for any file: a task's part, and then the lead's. A rescan leaves it to another rescan.
 void hintEverything(const Walk& walk, Step& step);
 void distrustList(Planner& run, std::string reason);
 // Once the snapshot says what is pending.
@@ -37,8 +37,8 @@ void planCarriedHints(Planner& run);
 void planResolvingHints(Planner& run);
 void planHintedNames(Planner& run);
 void planHintedDirectories(Planner& run);
-// The look may list a part of a directory that has just failed, and its note then lapses. So it gets a late hint.
-bool failedInLook(Planner& run);
+// The rescan may list a part of a directory that has just failed, and its note then lapses. So it gets a late hint.
+bool failedInRescan(Planner& run);
 void planFailedHints(Planner& run);
 void endHints(Planner& run);
 

@@ -31,7 +31,7 @@ void askAgain(Walk& walk, ObjectId id, Step& step) {
   }
   if (!finder.failure().ok()) return skipObject(walk, file, finder.failure(), {}, step);
   // It is hidden, or has moved since the list was made.
-  oweVisit(step, id, file.type);
+  leaveOutstandingVisit(step, id, file.type);
 }
 
 void runFind(Walk& walk, const KeyRange& range, Step& step) {
@@ -51,7 +51,7 @@ void runFind(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void runFindPartlySaved(Walk& walk, const KeyRange& range, Step& step) {
-  if (!walk.source.allows(ClosingSource::Calls::kAll)) return leaveTreePending(walk.catalog.root, step);
+  if (!walk.source.allows(WindDownSource::Calls::kAll)) return leaveTreePending(walk.catalog.root, step);
   if (spawnPartitions(walk.catalog.objects, range, scanning(walk.source.info().width), step)) return;
   std::vector<ObjectId> files;
   for (Cursor rows = walk.catalog.objects.scan(range); rows.row();) {

@@ -6,7 +6,7 @@
 
 namespace sheaf {
 
-BackupRows followingList(const Chores& chores);
+BackupRows followingList(const FollowUps& follow_ups);
 
 void addListTasks(TaskKinds& kinds, const TaskContext& task);
 

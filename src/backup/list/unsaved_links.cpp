@@ -54,7 +54,7 @@ Way openPath(Walk& walk, ByteView path) {
 }
 
 void runAsk(Walk& walk, const KeyRange& range, Step& step) {
-  if (!walk.source.allows(ClosingSource::Calls::kAll)) return leaveTreePending(walk.catalog.root, step);
+  if (!walk.source.allows(WindDownSource::Calls::kAll)) return leaveTreePending(walk.catalog.root, step);
   TableReader& paths = walk.table(inputOf(kUnsavedPathsTable));
   if (spawnPartitions(paths, range, partitioning(), step)) return;
   std::optional<Bytes> opened;
@@ -107,7 +107,7 @@ void planDoubtingHints(Planner& run) {
 
 void askForPathLater(const Walk& walk, ByteView path, Step& step) {
   // In a new directory, it may have gone before a later night gets there.
-  const bool may_stay_unsaved = walk.filter.hasRules() || walk.state.closing.has_deadline;
+  const bool may_stay_unsaved = walk.filter.hasRules() || walk.state.wind_down.has_deadline;
   if (!may_stay_unsaved || walk.source.info().trust.ids == Trust::Ids::kByPath) return;
   const auto [above, name] = splitOffName(path);
   step.put(kUnsavedPathsTable, Bytes(above) + '\0' + Bytes(name), {});
@@ -121,8 +121,8 @@ void endUnsavedPaths(Planner& run) {
 }
 
 bool mayHaveLostUnsavedLinks(Planner& run) {
-  // The night after a look makes up for all of its nights.
-  if (run.state.list.in_look || run.context.source.info().trust.ids == Trust::Ids::kByPath) return false;
+  // The night after a rescan makes up for all of its nights.
+  if (run.state.list.in_rescan || run.context.source.info().trust.ids == Trust::Ids::kByPath) return false;
   return run.context.parameters.changes->omits_links || counter(run.stage.counters, kExcludedCounter) > 0 ||
          run.state.base->pending > 0 || run.state.base->newest_time;
 }

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "backup/list/following.h"
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 
 namespace sheaf {
 namespace {
@@ -66,7 +66,9 @@ void checkRoot(Walk& walk, RootCheck check, Step& step) {
 
 }  // namespace
 
-bool owesCheckOfRoot(Planner& run) { return run.has(kUnknownNamesTable) && !run.state.list.respelt && !isClosing(run); }
+bool needsCheckOfRoot(Planner& run) {
+  return run.has(kUnknownNamesTable) && !run.state.list.respelt && !isWindingDown(run);
+}
 
 void planCheckingRoot(Planner& run) {
   run.stage.tables[inputOf(kCarriedHintsTable)] = adoptHints(run);

@@ -10,7 +10,7 @@
 namespace sheaf {
 
 // Once tonight's list has been followed. If it looks like such a one, every entry is checked.
-bool owesCheckOfRoot(Planner& run);
+bool needsCheckOfRoot(Planner& run);
 void planCheckingRoot(Planner& run);
 void endCheckingRoot(Planner& run);
 void addWrongRootTasks(TaskKinds& kinds, Walk& walk);

@@ -42,7 +42,7 @@ uint64_t bytesOfTurn(uint32_t turn) {
 
 FileTask postponedFile(ByteView row) { return decode<LargeFile>(row).file; }
 
-void stopPostponing(Planner& run) { run.state.closing.postponing = ClosingState::kNothing; }
+void stopPostponing(Planner& run) { run.state.wind_down.postponing = WindDownState::kNothing; }
 
 void planQueueing(Planner& run) { run.partition(inputOf(kLargeFilesTable), queueing(run.width)); }
 
@@ -65,7 +65,7 @@ void runQueueing(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 void planTurn(Planner& run) {
-  ++run.state.closing.turns;
+  ++run.state.wind_down.turns;
   run.partition(inputOf(kTurnsTable), {.kind = BackupTask::kTurn,
                                        .rows = kRowsPerTask,
                                        .group_bytes = kGroupBytes,
@@ -74,7 +74,7 @@ void planTurn(Planner& run) {
 }
 
 void runTurn(Walk& walk, const Turn& turn, Step& step) {
-  const uint64_t allowed = bytesOfTurn(walk.state.closing.turns);
+  const uint64_t allowed = bytesOfTurn(walk.state.wind_down.turns);
   uint64_t spent = turn.spent;
   Bytes group = turn.range.from.substr(0, kGroupBytes);
   Cursor rows = walk.table(inputOf(kTurnsTable)).scan(turn.range);
@@ -89,7 +89,7 @@ void runTurn(Walk& walk, const Turn& turn, Step& step) {
     }
     const uint64_t weight = Decoder(key.substr(kGroupBytes)).fixed64();
     const auto large = decode<LargeFile>(rows.row()->value);
-    if (!walk.source.allows(ClosingSource::Calls::kAll)) {
+    if (!walk.source.allows(WindDownSource::Calls::kAll)) {
       // One that tonight has not met has its note still.
       if (!large.file.unlocated) skipObject(walk, large.file, kPostponed, large.attributes, step);
     } else if (weight <= allowed - spent) {

@@ -1,6 +1,6 @@
 #include "backup/night/older_rights.h"
 
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 #include "backup/run/way_rights.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/write.h"
@@ -43,7 +43,7 @@ void keepIfNarrower(Walk& walk, ObjectId directory, Step& step) {
   if (older->attributes.ctime == Time{} || (closed && decode<Note>(*closed).error != Note::kOlderRightsErrno)) return;
   step.put(kObjectsTable, recordKey(directory), encodeRecord(withRightsOf(*record, older->attributes)));
   putNote(step, {.reason = Note::kClosed, .id = directory, .error = Note::kOlderRightsErrno});
-  oweVisit(step, directory, FileType::kDirectory);
+  leaveOutstandingVisit(step, directory, FileType::kDirectory);
 }
 
 void keepOlderRights(Walk& walk, const KeyRange& range, Step& step) {
@@ -68,7 +68,7 @@ void keepOlderRights(Walk& walk, const KeyRange& range, Step& step) {
 }  // namespace
 
 bool mayShowOlderEntries(Planner& run) {
-  return run.state.base && isClosing(run) && counter(run.stage.counters, kWidenedCounter) > 0;
+  return run.state.base && isWindingDown(run) && counter(run.stage.counters, kWidenedCounter) > 0;
 }
 
 void planKeepingOlderRights(Planner& run) { run.partition(kNotesTable, keeping(run.width)); }

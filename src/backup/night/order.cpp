@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 #include "backup/walk/scans.h"
 #include "backup/walk/waiting.h"
 #include "backup/walk/write.h"
@@ -11,7 +11,7 @@ namespace sheaf {
 namespace {
 
 constexpr uint64_t kRowsPerTask = 256;
-constexpr size_t kOwedAtOnce = 32;
+constexpr size_t kOutstandingAtOnce = 32;
 
 Partitioning partitioning(BackupTask kind, TableId table, size_t width) {
   return {.kind = kind,
@@ -24,30 +24,31 @@ Partitioning partitioning(BackupTask kind, TableId table, size_t width) {
 void plan(Planner& run, BackupTask kind, TableId table) { run.partition(table, partitioning(kind, table, run.width)); }
 
 Urgency urgencyAt(Walk& walk, const Place& place) {
-  const std::optional<Bytes> above = walk.state.closing.first.empty() ? std::nullopt : walk.catalog.path(place.parent);
-  return above ? urgencyOf(walk.state.closing.first, *above + (above->empty() ? "" : "/") + place.name) : Urgency{};
+  const std::optional<Bytes> above =
+      walk.state.wind_down.first.empty() ? std::nullopt : walk.catalog.path(place.parent);
+  return above ? urgencyOf(walk.state.wind_down.first, *above + (above->empty() ? "" : "/") + place.name) : Urgency{};
 }
 
-// The log has covered whatever the catalog has, so an owed directory only gets what it lacks.
-void takeOwed(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
+// The log has covered whatever the catalog has, so an outstanding directory only gets what it lacks.
+void takeOutstanding(Walk& walk, ObjectId id, const Urgency& urgency, Step& step) {
   const std::optional<Previous> previous = walk.previous(id);
   if (!previous) return;
   const Attributes& last = previous->record.attributes;
-  if (walk.state.closing.goes_on && last.type == FileType::kDirectory)
-    return spawnDirectory(walk, {id, Node::kOwed, urgency}, step);
-  // Tonight's look has read it.
+  if (walk.state.wind_down.goes_on && last.type == FileType::kDirectory)
+    return spawnDirectory(walk, {id, Node::kOutstanding, urgency}, step);
+  // Tonight's rescan has read it.
   const bool saved = !previous->record.old && previous->record.data != ObjectRecord::kMissing;
-  if (walk.state.closing.goes_on && saved && !previous->damaged) return;
-  // The look comes to it.
-  if (walk.state.closing.look.marked && walk.isUnseen(id)) return;
+  if (walk.state.wind_down.goes_on && saved && !previous->damaged) return;
+  // The rescan comes to it.
+  if (walk.state.wind_down.rescan_progress.marked && walk.isUnseen(id)) return;
   // Its note still stands.
-  if (!walk.source.allows(ClosingSource::Calls::kAll)) {
+  if (!walk.source.allows(WindDownSource::Calls::kAll)) {
     if (last.type == FileType::kDirectory) step.count(kPendingNamesCounter);
     return;
   }
   FileTask file{.node = {{id}, kAddUnknown}, .type = last.type, .size = last.size, .alone = true, .counts = true};
   file.node.urgency = urgency;
-  file.unlocated = walk.state.closing.goes_on;
+  file.unlocated = walk.state.wind_down.goes_on;
   if (last.type == FileType::kDirectory || last.type == FileType::kUnknown) {
     // Without a path, only the rules for all depths apply. All are applied again below whatever gets a new name.
     const std::optional<Bytes> path = walk.filter.rules().dependsOnPath() ? walk.catalog.path(id) : std::nullopt;
@@ -67,9 +68,9 @@ void take(Walk& walk, TableId table, ObjectId id, ByteView row, const Urgency& u
     file.node.urgency = urgency;
     return spawnFile(walk, file, step);
   }
-  std::optional<ListTask> listing = decode<Owed>(row).listing;
+  std::optional<ListTask> listing = decode<Outstanding>(row).listing;
   if (!listing && waitBehindTurn(walk, id, step)) return;
-  if (!listing) return takeOwed(walk, id, urgency, step);
+  if (!listing) return takeOutstanding(walk, id, urgency, step);
   listing->directory.urgency = urgency;
   spawnListing(walk, *listing, step);
 }
@@ -85,7 +86,7 @@ void forEachRow(Walk& walk, BackupTask kind, const PostponedRange& task, Step& s
   for (Cursor rows = table.scan(takeSomeBytes(table, task.range, kIdBytes, spawn)); rows.row(); rows.next()) {
     found.emplace_back(keyId(rows.row()->key), rows.row()->value);
   }
-  parallelFor(found.size(), kOwedAtOnce, [&](size_t i) { body(found[i].first, found[i].second); });
+  parallelFor(found.size(), kOutstandingAtOnce, [&](size_t i) { body(found[i].first, found[i].second); });
 }
 
 }  // namespace
@@ -93,26 +94,26 @@ void forEachRow(Walk& walk, BackupTask kind, const PostponedRange& task, Step& s
 void beginOrder(Planner& run) {
   const Table pending = run.handover().tables.pending;
   run.stage.tables[kLastPendingTable] = pending;
-  if (run.state.mode == BackupMode::kLog) run.stage.tables[kOwedTable] = pending;
-  ClosingState& closing = run.state.closing;
-  run.stage.tables[kLastUnlookedTable] = closing.goes_on ? run.handover().tables.unlooked : Table{};
-  if (closing.goes_on) run.stage.tables[kFailedListingsTable] = run.handover().tables.failed;
-  run.stage.tables[kUnconfirmedTable] = closing.goes_on ? run.handover().tables.unconfirmed : Table{};
+  if (run.state.mode == BackupMode::kLog) run.stage.tables[kOutstandingTable] = pending;
+  WindDownState& wind_down = run.state.wind_down;
+  run.stage.tables[kLastUnscannedTable] = wind_down.goes_on ? run.handover().tables.unscanned : Table{};
+  if (wind_down.goes_on) run.stage.tables[kFailedListingsTable] = run.handover().tables.failed;
+  run.stage.tables[kUnconfirmedTable] = wind_down.goes_on ? run.handover().tables.unconfirmed : Table{};
   run.stage.tables[kKeptPagesTable] = run.context.parameters.has_deadline ? run.handover().tables.pages : Table{};
-  closing.first = run.context.parameters.first;
-  closing.first_taken = closing.first.empty();
-  closing.turns = 0;
-  closing.had_batch = false;
+  wind_down.first = run.context.parameters.first;
+  wind_down.first_taken = wind_down.first.empty();
+  wind_down.turns = 0;
+  wind_down.had_batch = false;
   if (const std::optional<Time>& end = run.context.parameters.stops_at)
-    closing.midnight = Time{std::midpoint(end->seconds + 1, wallClock().seconds)};
-  if (!run.context.parameters.has_deadline && pending.empty() && closing.first.empty()) return;
+    wind_down.backlog_starts_at = Time{std::midpoint(end->seconds + 1, wallClock().seconds)};
+  if (!run.context.parameters.has_deadline && pending.empty() && wind_down.first.empty()) return;
   // In a first walk all directories are new.
-  closing.postponing =
-      run.state.base || !closing.first.empty() ? ClosingState::kListingsToo : ClosingState::kLargeFiles;
+  wind_down.postponing =
+      run.state.base || !wind_down.first.empty() ? WindDownState::kListingsToo : WindDownState::kLargeFiles;
 }
 
 Urgency urgencyOf(Walk& walk, ObjectId id) {
-  const std::optional<Place> place = walk.state.closing.first.empty() ? std::nullopt : walk.catalog.placeOf(id);
+  const std::optional<Place> place = walk.state.wind_down.first.empty() ? std::nullopt : walk.catalog.placeOf(id);
   return place ? urgencyAt(walk, *place) : Urgency{};
 }
 
@@ -121,14 +122,15 @@ bool isUrgent(Walk& walk, const Place& place) { return urgencyAt(walk, place).an
 bool takesPostponedWork(const BackupState& state) { return state.during(kPostponedWork); }
 
 void stopPostponingListings(Planner& run) {
-  run.state.closing.postponing = std::min(run.state.closing.postponing, ClosingState::kLargeFiles);
+  run.state.wind_down.postponing = std::min(run.state.wind_down.postponing, WindDownState::kLargeFiles);
 }
 
-bool owesFirst(Planner& run) { return !run.state.closing.first_taken; }
+bool needsFirst(Planner& run) { return !run.state.wind_down.first_taken; }
 
 void planFirst(Planner& run) {
-  run.state.closing.first_taken = true;
-  for (const TableId table : {kNewDirectoriesTable, kOwedTable, kLargeFilesTable}) plan(run, BackupTask::kFirst, table);
+  run.state.wind_down.first_taken = true;
+  for (const TableId table : {kNewDirectoriesTable, kOutstandingTable, kLargeFilesTable})
+    plan(run, BackupTask::kFirst, table);
 }
 
 void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
@@ -142,7 +144,7 @@ void runFirst(Walk& walk, const PostponedRange& task, Step& step) {
 
 void planNewDirectories(Planner& run) { plan(run, BackupTask::kPostponed, inputOf(kNewDirectoriesTable)); }
 
-void planOwed(Planner& run) { plan(run, BackupTask::kPostponed, inputOf(kOwedTable)); }
+void planOutstanding(Planner& run) { plan(run, BackupTask::kPostponed, inputOf(kOutstandingTable)); }
 
 void runPostponed(Walk& walk, const PostponedRange& task, Step& step) {
   forEachRow(walk, BackupTask::kPostponed, task, step,

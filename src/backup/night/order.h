@@ -16,7 +16,7 @@ void beginOrder(Planner& run);
 bool isUrgent(Walk& walk, const Place& place);
 Urgency urgencyOf(Walk& walk, ObjectId id);
 
-// Whether the run is at a row whose chores are those below.
+// Whether the run is at a row whose follow-ups are those below.
 bool takesPostponedWork(const BackupState& state);
 
 // order.cpp
@@ -25,12 +25,12 @@ struct PostponedRange {
   TableId table = 0;
   KeyRange range;
 };
-bool owesFirst(Planner& run);
+bool needsFirst(Planner& run);
 void planFirst(Planner& run);
 void runFirst(Walk& walk, const PostponedRange& task, Step& step);
 void stopPostponingListings(Planner& run);
 void planNewDirectories(Planner& run);
-void planOwed(Planner& run);
+void planOutstanding(Planner& run);
 void runPostponed(Walk& walk, const PostponedRange& task, Step& step);
 
 // large_files.cpp

@@ -1,12 +1,12 @@
 #include "backup/night/part.h"
 
-#include "backup/night/closing.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 #include "backup/night/older_rights.h"
 #include "backup/night/reread.h"
 #include "backup/night/turns.h"
 #include "backup/night/unconfirmed.h"
 #include "backup/night/unplaced_mounts.h"
+#include "backup/night/wind_down.h"
 #include "backup/walk/part.h"
 #include "backup/walk/plan.h"
 #include "backup/walk/unseen.h"
@@ -15,8 +15,8 @@
 namespace sheaf {
 namespace {
 
-bool hasListInLook(Planner& run) { return run.state.list.in_look; }
-void planTree(Planner& run) { (goesOn(run) ? planLookingOn : planWalk)(run); }
+bool hasListInRescan(Planner& run) { return run.state.list.in_rescan; }
+void planTree(Planner& run) { (goesOn(run) ? planContinuingRescan : planWalk)(run); }
 
 // clang-format off
 const BackupRow kListingUnexcluded[] = {
@@ -28,26 +28,26 @@ const BackupRow kListingUnexcluded[] = {
 }  // namespace
 
 // clang-format off
-BackupRows walkingTree(const Chores& chores) {
+BackupRows walkingTree(const FollowUps& follow_ups) {
   return {
     {.id = "walk/mark all", .shown = "walk", .due = marksAllUnseen, .reads = {kCatalog},
-     .writes = {kCatalog, kNotesTable, kOwedTable, kUnseenTable}, .plan = planMarkingAll},
+     .writes = {kCatalog, kNotesTable, kOutstandingTable, kUnseenTable}, .plan = planMarkingAll},
     {.id = "walk/order", .shown = "walk", .due = takesTurnsInOrder,
-     .writes = {kCatalog, kLastUnlookedTable, kNotesTable, kTurnOrderTable}, .plan = planTurnOrder},
-    {.id = "walk/find owed", .shown = "walk", .due = goesOn, .reads = {kCatalog}, .consults = {kLastUnlookedTable},
-     .writes = {kLastUnlookedTable, kNotesTable, kOwedTable}, .plan = planFindingOwed,
-     .jumps = {{hasListInLook, "list/carry"}}},
+     .writes = {kCatalog, kLastUnscannedTable, kNotesTable, kTurnOrderTable}, .plan = planTurnOrder},
+    {.id = "walk/find owed", .shown = "walk", .due = goesOn, .reads = {kCatalog}, .consults = {kLastUnscannedTable},
+     .writes = {kLastUnscannedTable, kNotesTable, kOutstandingTable}, .plan = planFindingOutstanding,
+     .jumps = {{hasListInRescan, "list/carry"}}},
     {.id = "walk/tree", .shown = "walk", .flags = kTreeWalk, .due = walks, .consults = walkReads(),
-     .writes = walkWrites(), .plan = planTree, .chores = chores.rounds},
+     .writes = walkWrites(), .plan = planTree, .follow_ups = follow_ups.rounds},
     {.id = "walk/tree/turns", .shown = "walk", .flags = kTreeWalk, .due = hasTurnsDue,
      .reads = {kCatalog, kWaitingTable}, .consults = walkReads(), .writes = walkWrites(), .plan = planTurns,
-     .chores = chores.rounds, .repeats = true},
+     .follow_ups = follow_ups.rounds, .repeats = true},
   };
 }
 
-BackupRows takingPostponedWork(const Chores& chores) {
+BackupRows takingPostponedWork(const FollowUps& follow_ups) {
   return {
-    {.id = "walk/later", .shown = "walk", .flags = kPostponedWork, .chores = chores.postponed, .finish = endOwedWork,
+    {.id = "walk/later", .shown = "walk", .flags = kPostponedWork, .follow_ups = follow_ups.postponed, .finish = endOutstandingWork,
      .jumps = {{walkWasCutShort, "open/after a gap"}, {hasTurnsLeft, "walk/tree/turns"}}},
   };
 }
@@ -57,17 +57,17 @@ BackupRows confirming() {
     {.id = "confirm/rank", .shown = "list again", .due = confirmsTonight, .reads = {kCatalog, kUnconfirmedTable},
      .writes = {kUnconfirmedTable, kWaysTable}, .plan = planRankingUnconfirmed},
     {.id = "confirm/level", .shown = "list again", .due = confirmsTonight, .reads = {kWaysTable, kUnconfirmedTable},
-     .consults = {kCatalog}, .writes = {kStirsTable, kUnconfirmedTable, kWaysTable}, .plan = planConfirming,
+     .consults = {kCatalog}, .writes = {kChangeSignsTable, kUnconfirmedTable, kWaysTable}, .plan = planConfirming,
      .repeats = true, .finish = endConfirming,
      .jumps = {{goesOnDisturbed, "relist/unproved"}, {isFrozen, "reread"}, {goesOn, "reread"},
          {lacksLog, "relist/owed files"}}},
   };
 }
 
-BackupRows rereading(const Chores& chores) {
+BackupRows rereading(const FollowUps& follow_ups) {
   return {
-    {.id = "reread", .shown = "walk", .due = owesRereads, .reads = {kCatalog}, .consults = walkReads(),
-     .writes = walkWrites(), .plan = planRereads, .chores = chores.reading_and_tidying, .finish = endFollowingChanges},
+    {.id = "reread", .shown = "walk", .due = needsRereads, .reads = {kCatalog}, .consults = walkReads(),
+     .writes = walkWrites(), .plan = planRereads, .follow_ups = follow_ups.reading_and_tidying, .finish = endFollowingChanges},
   };
 }
 
@@ -76,8 +76,8 @@ BackupRows markingUnproved() {
     {.id = "seal/unproved", .shown = "seal", .due = leftTreeUnproved, .writes = {kNotesTable}, .plan = planMarkingTree},
     {.id = "seal/unplaced", .shown = "seal", .due = hasUnplacedMounts, .writes = {kNotesTable},
      .plan = planMarkingUnplaced},
-    {.id = "seal/look", .shown = "seal", .due = mayLeaveLookUnproved, .consults = {kNotesTable},
-     .writes = {kNotesTable, kStirsTable}, .plan = planMarkingLook, .chores = kListingUnexcluded},
+    {.id = "seal/look", .shown = "seal", .due = mayLeaveRescanUnproved, .consults = {kNotesTable},
+     .writes = {kNotesTable, kChangeSignsTable}, .plan = planMarkingRescan, .follow_ups = kListingUnexcluded},
   };
 }
 
@@ -90,7 +90,7 @@ BackupRows keepingOlderRights() {
 // clang-format on
 
 void addNightTasks(TaskKinds& kinds, const TaskContext& task) {
-  addClosingTasks(kinds, task.walk);
+  addWindDownTasks(kinds, task.walk);
   addUnplacedMountTasks(kinds, task.walk);
   addOlderRightsTasks(kinds, task.walk);
   addRereadTasks(kinds, task.walk);

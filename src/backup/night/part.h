@@ -7,11 +7,11 @@
 namespace sheaf {
 
 // A full run or a rescan walks.
-BackupRows walkingTree(const Chores& chores);
-BackupRows takingPostponedWork(const Chores& chores);
+BackupRows walkingTree(const FollowUps& follow_ups);
+BackupRows takingPostponedWork(const FollowUps& follow_ups);
 // A rescan of several nights asks again what its earlier nights have seen.
 BackupRows confirming();
-BackupRows rereading(const Chores& chores);
+BackupRows rereading(const FollowUps& follow_ups);
 // Before the audit: what the snapshot cannot vouch for.
 BackupRows markingUnproved();
 BackupRows keepingOlderRights();

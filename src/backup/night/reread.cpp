@@ -25,7 +25,7 @@ void verify(Walk& walk, const Segment& segment, Step& step) {
 }
 
 // An old record is read again whenever its file can be.
-bool isOwed(const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
+bool isOutstanding(const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
   const bool has_contents = record.data == ObjectRecord::kChunked || record.content.size > 0;
   return state.until > 0 && !state.only_when_met && has_contents && !record.old &&
          (stamp <= state.until || record.unfinished);
@@ -36,7 +36,7 @@ std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const 
   return finder.find(id, place);
 }
 
-void findOwed(Walk& walk, const KeyRange& range, Step& step) {
+void findOutstanding(Walk& walk, const KeyRange& range, Step& step) {
   if (hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
   if (spawnPartitions(walk.catalog.objects, range, finding(walk.source.info().width), step)) return;
   PathFinder finder(walk, PathFinder::kRemembering);
@@ -46,9 +46,9 @@ void findOwed(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
     const ObjectRecord record = decodeRecord(rows.row()->value);
-    const bool owed =
-        isOwed(record, rows.row()->stamp, walk.state.reread) || (!record.old && walk.hasOldHoles(key.id, record));
-    if (!owed || walk.isUnseen(key.id)) continue;
+    const bool outstanding = isOutstanding(record, rows.row()->stamp, walk.state.reread) ||
+                             (!record.old && walk.hasOldHoles(key.id, record));
+    if (!outstanding || walk.isUnseen(key.id)) continue;
     const std::vector<Place> places = walk.catalog.places(key.id, 1);
     // To find all paths before any file is read could take the night. What is spawned first runs last.
     if (!walk.source.info().trust.opensById() && !places.empty() &&
@@ -97,7 +97,7 @@ void planVerifyingBase(Planner& run) {
 
 bool foundBaseDamaged(Planner& run) { return counter(run.stage.counters, kDamagedBaseCounter) > 0; }
 
-bool owesRereads(Planner& run) {
+bool needsRereads(Planner& run) {
   return (run.state.reread.until > 0 && !run.state.reread.only_when_met) || run.state.reread.holes_until > 0;
 }
 
@@ -130,7 +130,7 @@ void handOnRereads(const Planner& run, const SnapshotInfo& info, Handover& next)
 
 void addRereadTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kVerifyBase, walk, verify);
-  kinds.add(BackupTask::kFindRereads, walk, findOwed);
+  kinds.add(BackupTask::kFindRereads, walk, findOutstanding);
 }
 
 }  // namespace sheaf

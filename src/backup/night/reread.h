@@ -4,8 +4,9 @@
 // have taken for settled while they were being written, and those in which a release up to 0.4.0 has stored holes.
 //
 // That can take many nights, so the run builds on the last snapshot like any other, and each file keeps its copy until
-// it has a new one. A file is owed a reading while its record has no higher stamp than RereadState::until. A night does
-// this last, in the time that is left. Only a --full without a deadline reads each file as its walk meets it.
+// it has a new one. A file still needs a reading while its record has no higher stamp than RereadState::until. A
+// night does this last, in the time that is left. Only a --full without a deadline reads each file as its walk meets
+// it.
 
 #include "backup/run/planner.h"
 #include "backup/walk/postpone.h"
@@ -21,7 +22,7 @@ void openRereading(Planner& run, bool begins_full);
 bool buildsFullOnBase(Planner& run);
 void planVerifyingBase(Planner& run);
 bool foundBaseDamaged(Planner& run);
-bool owesRereads(Planner& run);
+bool needsRereads(Planner& run);
 void planRereads(Planner& run);
 
 bool leftFullUnfinished(const Planner& run);

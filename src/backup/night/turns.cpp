@@ -1,8 +1,8 @@
 #include "backup/night/turns.h"
 
-#include "backup/night/closing.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 #include "backup/night/unconfirmed.h"
+#include "backup/night/wind_down.h"
 #include "backup/walk/postpone.h"
 #include "backup/walk/waiting.h"
 #include "engine/partition.h"
@@ -20,20 +20,20 @@ Partitioning taking(size_t width) { return {BackupTask::kTakeTurns, 1024, 0, sha
 
 struct OrderTask {
   Table projects;
-  bool only_owes = false;  // all turns have ended, and the look stays open for what is owed
+  bool only_leaves_work = false;  // all turns have ended, and the rescan stays open for what is outstanding
   bool may_repeat = false;
 };
 
 uint64_t lengthOfTurn(const ProjectRow& row) { return kEntriesToBegin + row.files + row.directories; }
 
-// The rest of the look takes such a project for one that it has yet to come to.
+// The rest of the rescan takes such a project for one that it has yet to come to.
 void repeatTurns(std::vector<ProjectRow> ended, int64_t entries, Step& step) {
   std::ranges::sort(ended, {}, [](const ProjectRow& row) { return std::pair(row.saved, row.id); });
   for (const ProjectRow& row : ended) {
     const auto length = static_cast<int64_t>(lengthOfTurn(row));
     if (length > entries) continue;
     entries -= length;
-    step.put(kLastUnlookedTable, idKey(row.id), {});
+    step.put(kLastUnscannedTable, idKey(row.id), {});
     // So its row does not advance if it has left its path.
     step.put(kObjectsTable, listedKey(row.id, UINT64_MAX, UINT64_MAX), {});
     putNote(step, {.reason = Note::kUnlisted, .id = row.id, .error = kPostponed.error});
@@ -45,8 +45,8 @@ void writeOrder(Walk& walk, const OrderTask& task, Step& step) {
   const uint64_t pace = walk.handover().entries_in_a_night;
   auto spare = static_cast<int64_t>(pace / 2);
   // A directory that has changed since its first turn costs the whole its proof, which is worth one night's delay.
-  const bool may_wait = !walk.state.closing.look.disturbed && !walk.state.base->newest_time;
-  bool is_held_up = task.only_owes && !may_wait;
+  const bool may_wait = !walk.state.wind_down.rescan_progress.disturbed && !walk.state.base->newest_time;
+  bool is_held_up = task.only_leaves_work && !may_wait;
   std::vector<ProjectRow> ended;
   TableReader table(walk.cache, task.projects);
   for (Cursor rows = table.scan({}); rows.row(); rows.next(), yieldIfBusy()) {
@@ -59,8 +59,8 @@ void writeOrder(Walk& walk, const OrderTask& task, Step& step) {
     step.put(kTurnOrderTable, idKey(row.id), rank.key());
     if (row.pending > 0) {
       is_held_up |= rank.is_long && (!may_wait || row.files + row.directories > 2 * pace);
-      if (!rank.is_long && !task.only_owes) spare -= static_cast<int64_t>(lengthOfTurn(row));
-    } else if (!row.gone && row.saved && *row.saved < walk.state.closing.tonight) {
+      if (!rank.is_long && !task.only_leaves_work) spare -= static_cast<int64_t>(lengthOfTurn(row));
+    } else if (!row.gone && row.saved && *row.saved < walk.state.wind_down.tonight) {
       ended.push_back(row);
     }
   }
@@ -68,12 +68,14 @@ void writeOrder(Walk& walk, const OrderTask& task, Step& step) {
 }
 
 bool mayRepeatTurns(const Planner& run) {
-  const ClosingState& closing = run.state.closing;
-  if (!closing.goes_on || closing.look.undated || run.state.list.in_look || run.handover().first_round) return false;
+  const WindDownState& wind_down = run.state.wind_down;
+  if (!wind_down.goes_on || wind_down.rescan_progress.undated || run.state.list.in_rescan || run.handover().first_round)
+    return false;
   // They would bring new directories to ask as fast as it asks them.
   if (run.state.base->pending == 1 && awaitsConfirmation(run)) return false;
-  // One step of what is owed may need a whole night.
-  return goesOnWithTurns(run) || !run.state.base->newest_time || !owesNoLess(closing.look, *run.state.base);
+  // One step of what is outstanding may need a whole night.
+  return goesOnWithTurns(run) || !run.state.base->newest_time ||
+         !backlogHasNotShrunk(wind_down.rescan_progress, *run.state.base);
 }
 
 void takeTurns(Walk& walk, const KeyRange& range, Step& step) {
@@ -84,24 +86,25 @@ void takeTurns(Walk& walk, const KeyRange& range, Step& step) {
     step.erase(kWaitingTable, rows.row()->key);
     if (waiting.listing) {
       spawnListing(walk, *waiting.listing, step);
-    } else if (waiting.takes == Node::kOwed) {
-      oweListing(waiting.id, std::nullopt, step);
+    } else if (waiting.takes == Node::kOutstanding) {
+      leaveOutstandingListing(waiting.id, std::nullopt, step);
     } else {
       spawnDirectory(walk, {waiting.id, waiting.takes}, step);
     }
   }
 }
 
-// Since the turns or the owed work last ended.
+// Since the turns or the outstanding work last ended.
 int64_t takeMilliseconds(Planner& run) {
   const Time now = run.context.services.clock();
-  return millisecondsBetween(std::max(run.state.walk_began, std::exchange(run.state.closing.counted_until, now)), now);
+  return millisecondsBetween(std::max(run.state.walk_began, std::exchange(run.state.wind_down.counted_until, now)),
+                             now);
 }
 
 uint64_t takeEntriesSeen(Planner& run) {
   const uint64_t seen = counter(run.stage.counters, "files") + counter(run.stage.counters, "directories");
   // A run that starts over counts anew.
-  return seen - std::min(seen, std::exchange(run.state.closing.entries_counted, seen));
+  return seen - std::min(seen, std::exchange(run.state.wind_down.entries_counted, seen));
 }
 
 }  // namespace
@@ -122,18 +125,18 @@ bool hasTurnsLeft(Planner& run) {
 }
 
 bool hasTurnsDue(Planner& run) {
-  const ClosingState& closing = run.state.closing;
-  const bool is_early = closing.midnight && wallClock() < *closing.midnight;
-  return (is_early || !closing.had_batch || isClosing(run)) && hasTurnsLeft(run);
+  const WindDownState& wind_down = run.state.wind_down;
+  const bool is_early = wind_down.backlog_starts_at && wallClock() < *wind_down.backlog_starts_at;
+  return (is_early || !wind_down.had_batch || isWindingDown(run)) && hasTurnsLeft(run);
 }
 
 void planTurns(Planner& run) {
-  run.state.closing.had_batch = true;
-  run.state.closing.postponing = ClosingState::kListingsToo;
+  run.state.wind_down.had_batch = true;
+  run.state.wind_down.postponing = WindDownState::kListingsToo;
   KeyRange batch;
   TableReader table(run.cache, tableOf(run.stage.tables, kWaitingTable));
   uint64_t share = 0;
-  for (Cursor rows = table.scan({}); rows.row() && !isClosing(run) && share < TurnRank::kWhole / kBatchesInALook;
+  for (Cursor rows = table.scan({}); rows.row() && !isWindingDown(run) && share < TurnRank::kWhole / kBatchesInALook;
        rows.seek(batch.to)) {
     const TurnRank rank = TurnRank::of(rows.row()->key);
     if (rank.is_long && !batch.to.empty()) break;
@@ -144,19 +147,19 @@ void planTurns(Planner& run) {
 }
 
 void endTurns(Planner& run) {
-  run.state.closing.look.spent_ms += takeMilliseconds(run);
-  run.state.closing.entries_in_turns += takeEntriesSeen(run);
+  run.state.wind_down.rescan_progress.spent_ms += takeMilliseconds(run);
+  run.state.wind_down.entries_in_turns += takeEntriesSeen(run);
   if (!hasTurnsLeft(run)) run.stage.tables.erase(kWaitingTable);
 }
 
-void endOwedWork(Planner& run) {
-  ClosingState& closing = run.state.closing;
-  closing.look.worked_ms += takeMilliseconds(run);
+void endOutstandingWork(Planner& run) {
+  WindDownState& wind_down = run.state.wind_down;
+  wind_down.rescan_progress.worked_ms += takeMilliseconds(run);
   takeEntriesSeen(run);
   // From now on each batch is followed by what it has found to do, so that its projects are saved tonight.
-  closing.midnight.reset();
-  closing.had_batch = false;
-  closing.turns = 0;
+  wind_down.backlog_starts_at.reset();
+  wind_down.had_batch = false;
+  wind_down.turns = 0;
 }
 
 void addTurnTasks(TaskKinds& kinds, Walk& walk) {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "backup/night/closing.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
+#include "backup/night/wind_down.h"
 #include "backup/run/ways.h"
-#include "backup/walk/look_entries.h"
 #include "backup/walk/paths.h"
+#include "backup/walk/rescan_entries.h"
 
 namespace sheaf {
 namespace {
@@ -29,7 +29,7 @@ Partitioning confirming(bool climbs, size_t width) {
       }};
 }
 
-bool hasTime(const Walk& walk) { return walk.source.allows(ClosingSource::Calls::kListings); }
+bool hasTime(const Walk& walk) { return walk.source.allows(WindDownSource::Calls::kListings); }
 
 TableReader unconfirmedOf(const Planner& run) { return {run.cache, tableOf(run.stage.tables, kUnconfirmedTable)}; }
 
@@ -38,7 +38,7 @@ void rank(Walk& walk, ObjectId directory, Step& step) {
   step.put(kWaysTable, levelKey(path.empty() ? 0 : 1 + std::ranges::count(path, '/')) + idKey(directory), {});
 }
 
-void oweParent(Walk& walk, ObjectId id, Step& step) {
+void leaveOutstandingParent(Walk& walk, ObjectId id, Step& step) {
   const std::optional<Place> place = id == walk.catalog.root ? std::nullopt : walk.catalog.placeOf(id);
   if (!place) return;
   step.put(kUnconfirmedTable, idKey(place->parent), {});
@@ -52,7 +52,7 @@ void rankAll(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectId id = keyId(rows.row()->key);
     if (rows.row()->key == wayToKey(id)) {
       step.erase(kUnconfirmedTable, rows.row()->key);
-      oweParent(walk, id, step);
+      leaveOutstandingParent(walk, id, step);
     } else if (id) {
       rank(walk, id, step);
     }
@@ -73,7 +73,7 @@ void confirmOne(Walk& walk, ObjectId id, bool climbs, Step& step) {
   }
   step.erase(kUnconfirmedTable, idKey(id));
   step.count(kConfirmedCounter);
-  if (climbs) oweParent(walk, id, step);
+  if (climbs) leaveOutstandingParent(walk, id, step);
 }
 
 void confirm(Walk& walk, const LevelTask& task, Step& step) {
@@ -107,15 +107,15 @@ bool hasConfirmedAny(const Planner& run) { return counter(run.stage.counters, kC
 bool confirmsTonight(Planner& run) {
   if (!run.has(kUnconfirmedTable) || windDownOf(run.stage.counters) == WindDown::kAtOnce) return false;
   // It has no proof to gain, but must still name the directories whose changes the cache has hidden.
-  if (isDisturbed(run)) return goesOn(run) && !isClosing(run) && unconfirmedOf(run).get(idKey({}));
+  if (isDisturbed(run)) return goesOn(run) && !isWindingDown(run) && unconfirmedOf(run).get(idKey({}));
   // Otherwise passes follow.
-  return goesOn(run) || isClosing(run);
+  return goesOn(run) || isWindingDown(run);
 }
 
 void planRankingUnconfirmed(Planner& run) {
-  ClosingState& closing = run.state.closing;
+  WindDownState& wind_down = run.state.wind_down;
   const Time now = run.context.services.clock();
-  closing.look.worked_ms += millisecondsBetween(std::exchange(closing.counted_until, now), now);
+  wind_down.rescan_progress.worked_ms += millisecondsBetween(std::exchange(wind_down.counted_until, now), now);
   run.stage.tables.erase(kWaysTable);
   run.state.relist.next_level.clear();
   run.partition(kUnconfirmedTable, ranking(run.width));
@@ -134,7 +134,7 @@ void planConfirming(Planner& run) {
 
 // This time is not the backlog's, which would otherwise seem to have had its share.
 void endConfirming(Planner& run) {
-  if (run.has(kWaysTable)) run.state.closing.counted_until = run.context.services.clock();
+  if (run.has(kWaysTable)) run.state.wind_down.counted_until = run.context.services.clock();
   run.stage.tables.erase(kWaysTable);
 }
 

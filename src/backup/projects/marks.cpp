@@ -1,13 +1,13 @@
 #include "backup/projects/marks.h"
 
-#include "backup/night/closing.h"
-#include "backup/night/look.h"
+#include "backup/night/long_rescan.h"
 #include "backup/night/unconfirmed.h"
 #include "backup/night/unplaced_mounts.h"
+#include "backup/night/wind_down.h"
 #include "backup/relist/proof.h"
-#include "backup/run/stirs.h"
-#include "backup/walk/look_entries.h"
+#include "backup/run/change_signs.h"
 #include "backup/walk/plan.h"
+#include "backup/walk/rescan_entries.h"
 #include "backup/walk/sightings.h"
 
 namespace sheaf {
@@ -46,25 +46,26 @@ void postToHolders(Walk& walk, ObjectId id, const std::optional<ObjectRecord>& r
 }
 
 // Those that the pass has listed again, or has not met.
-void postRestless(Walk& walk, const MarkTask& task, Postings& postings) {
+void postStillChanging(Walk& walk, const MarkTask& task, Postings& postings) {
   Cursor still = walk.table(kStillTable).scan(task.range);
   for (Cursor visits = walk.table(kVisitsTable).scan(task.range); visits.row(); visits.next()) {
     const ByteView key = visits.row()->key.substr(0, kIdBytes);
     still.seek(key);
     const bool was_met = still.row() && still.row()->key == key && still.row()->stamp >= task.pass_stamp;
-    if (!was_met || visits.row()->stamp >= task.pass_stamp) postings.add(keyId(key), {.marks = {.restless = 1}});
+    if (!was_met || visits.row()->stamp >= task.pass_stamp) postings.add(keyId(key), {.marks = {.still_changing = 1}});
   }
 }
 
 Marks marksOfRow(TableId table, ByteView key) {
   if (table == kUnseenTable) return {.pending = 1};
-  if (table == kStirsTable) {
-    const auto how = static_cast<Stir>(key[kIdBytes]);
-    if (how == Stir::kEarlier) return {.earlier = 1};
-    return how == Stir::kSinceLook ? Marks{.disturbed = 1} : Marks{.restless = 1, .disturbed = 1, .moved = 1};
+  if (table == kChangeSignsTable) {
+    const auto how = static_cast<ChangeSign>(key[kIdBytes]);
+    if (how == ChangeSign::kEarlier) return {.earlier = 1};
+    return how == ChangeSign::kSinceRescan ? Marks{.disturbed = 1}
+                                           : Marks{.still_changing = 1, .disturbed = 1, .moved = 1};
   }
   const auto loss = static_cast<LossRow>(key[kIdBytes]);
-  return {.restless = loss == LossRow::kOwedListing || loss == LossRow::kOwedFile};
+  return {.still_changing = loss == LossRow::kOutstandingListing || loss == LossRow::kOutstandingFile};
 }
 
 void postRows(Walk& walk, const MarkTask& task, Postings& postings) {
@@ -88,7 +89,7 @@ void postRows(Walk& walk, const MarkTask& task, Postings& postings) {
 void runMarks(Walk& walk, const MarkTask& task, Step& step) {
   if (spawnPartitions(walk.table(task.table), task.range, marking(task, walk.source.info().width), step)) return;
   Postings postings(walk.catalog.root);
-  (task.table == kVisitsTable ? postRestless : postRows)(walk, task, postings);
+  (task.table == kVisitsTable ? postStillChanging : postRows)(walk, task, postings);
   postings.write("marks" + encode(task), step);
 }
 
@@ -102,7 +103,7 @@ bool mayHaveOtherNames(Walk& walk, ObjectId id) {
 
 NightClaim claimOf(Planner& run, Time tonight) {
   const BackupState& state = run.state;
-  const Look& look = state.closing.look;
+  const RescanProgress& rescan_progress = state.wind_down.rescan_progress;
   const bool follows = state.mode == BackupMode::kLog || state.mode == BackupMode::kList;
   // No notes tell what these have left.
   if (state.missesRecords() || (follows ? droppedTasks(run) : cutRescanShort(run) && rescansById(run)))
@@ -111,19 +112,19 @@ NightClaim claimOf(Planner& run, Time tonight) {
   // A hint that has not led to its object may be a link of a file in any project.
   if (state.mode == BackupMode::kList && (!state.list.followed || counter(run.stage.counters, kTreePendingCounter) > 0))
     return {.tonight = tonight};
-  NightClaim claim{state.closing.goes_on ? look.date : tonight, tonight};
+  NightClaim claim{state.wind_down.goes_on ? rescan_progress.date : tonight, tonight};
   if (state.rolling.is_late) return claim;
   if (state.logged) {
     // What it has not looked at may have moved to where it has, so the log does not bring that up to its cut.
-    if (!follows && (cutRescanShort(run) || droppedTasks(run))) return {look.date, tonight};
+    if (!follows && (cutRescanShort(run) || droppedTasks(run))) return {rescan_progress.date, tonight};
     claim.by_instant = true;
     return claim;
   }
-  const bool is_one_view = run.context.source.info().trust.frozen() && !state.closing.goes_on;
+  const bool is_one_view = run.context.source.info().trust.frozen() && !state.wind_down.goes_on;
   claim.by_instant = is_one_view || state.relist.proved || provesByPass(run);
   claim.by_pin = state.relist.project_tries > 0 && !droppedTasks(run);
-  claim.by_stillness =
-      keepsPlace(state) && !look.followed_log && !(goesByPath(run) && isDisturbed(run)) && !awaitsConfirmation(run);
+  claim.by_stillness = keepsPlace(state) && !rescan_progress.followed_log && !(goesByPath(run) && isDisturbed(run)) &&
+                       !awaitsConfirmation(run);
   return claim;
 }
 
@@ -145,10 +146,10 @@ Marks marksOf(Walk& walk, const Note& note) {
   if (note.id == walk.catalog.root && lack.extent == Lack::kAnywhere) return {};
   if (lack.is_lost) return {.kept = 1};
   if (lack.isPending()) return {.pending = 1};
-  // A pass is a proof whatever came before it. A look is not (backup/night/look.cpp).
+  // A pass is a proof whatever came before it. A rescan is not (backup/night/long_rescan.cpp).
   if (lack.why == Lack::kUnproved || note.reason == Note::kSlipped) return {.disturbed = 1};
   // It was sought under one name. Only passes that have their time try the others, which may have stood still.
-  const bool tried_all = walk.state.logged || (walk.relists && walk.source.allows(ClosingSource::Calls::kAll));
+  const bool tried_all = walk.state.logged || (walk.relists && walk.source.allows(WindDownSource::Calls::kAll));
   if (note.reason == Note::kVanished && !tried_all && mayHaveOtherNames(walk, note.id)) return {.pending = 1};
   return {.errors = lack.why != Lack::kSkipped, .skipped = lack.is_lasting};
 }
@@ -165,8 +166,8 @@ void planMarks(Planner& run) {
   // One that was cut short has not met them all.
   const uint64_t pass_stamp = droppedTasks(run) && relist.pass > 2 ? relist.last_pass_stamp : relist.pass_stamp;
   const auto plan = [&](TableId table) { run.partition(table, marking({table, {}, pass_stamp}, run.width)); };
-  plan(kStirsTable);
-  if (run.state.closing.look.marked) plan(kUnseenTable);
+  plan(kChangeSignsTable);
+  if (run.state.wind_down.rescan_progress.marked) plan(kUnseenTable);
   if (!provesByPass(run)) return;
   plan(kVisitsTable);
   plan(kLossesTable);

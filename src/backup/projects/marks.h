@@ -11,8 +11,8 @@ namespace sheaf {
 // It holds for each project that has no mark against it.
 struct NightClaim {
   std::optional<Time> saved;  // unless something in it is pending
-  Time tonight;               // that of a project which a look has only come to tonight
-  bool by_instant = false;    // it is then proved unless it is restless,
+  Time tonight;               // that of a project which a rescan has only come to tonight
+  bool by_instant = false;    // it is then proved unless it is still changing,
   bool by_stillness = false;  // or unless it is disturbed,
   bool by_pin = false;        // or if it has had an instant of its own, and no directory has moved
 };

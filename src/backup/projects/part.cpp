@@ -7,8 +7,8 @@ namespace sheaf {
 // clang-format off
 BackupRows fetchingTops() {
   return {
-    {.id = "seal/tops", .shown = "seal", .due = hasScatteredTops, .reads = {kNewSumsTable},
-     .consults = {kCatalog, kNotesTable, kStirsTable}, .writes = {kTopSumsTable}, .plan = planFetchingTops},
+    {.id = "seal/tops", .shown = "seal", .due = hasScatteredTops, .reads = {kNewSumsTable, kPostingsTable},
+     .consults = {kCatalog, kNotesTable, kChangeSignsTable}, .writes = {kTopSumsTable}, .plan = planFetchingTops},
   };
 }
 // clang-format on

@@ -3,7 +3,7 @@
 #include "backup/projects/tops.h"
 #include "backup/relist/project_proofs.h"
 #include "backup/run/project_patterns.h"
-#include "backup/walk/look_entries.h"
+#include "backup/walk/rescan_entries.h"
 #include "browse/projects.h"
 #include "catalog/lineage.h"
 #include "engine/merge.h"
@@ -21,11 +21,15 @@ constexpr uint64_t kTasksForAllCores = 128;
 constexpr uint32_t kMostClimbs = 64;
 // Hourly runs must not push one out before the morning check has shown it.
 constexpr size_t kMostVanishings = 100;
+constexpr size_t kMostMassChanges = 8;
+constexpr int64_t kMassChangeSeconds = int64_t{7} * 24 * 3600;
 
-// The one row of kProjectCountsTable.
+// The last row of kProjectCountsTable. The others are those of kProjectsTable that judgeEmpty() may change.
 struct ProjectTotals {
-  ProjectCounts counts;
+  ProjectCounts counts;  // without the states of those
   Sums root;
+  uint64_t changed = 0;
+  uint64_t removed = 0;
 };
 
 // Otherwise it stays in a walker's cache, however many rows are looked up.
@@ -35,18 +39,20 @@ bool isLarge(const Table& sums) { return storedBytes(sums) > 2 * tableShape().se
 uint64_t fewPostings(SegmentCache& cache, const Tables& tables) {
   const uint64_t request = cache.state().store.requestCostBytes();
   const uint64_t by_work = request / 32;
+  // It looks nothing up.
+  if (countsAnew(tables)) return std::max<uint64_t>(std::min<uint64_t>(by_work, tableShape().segment_bytes / 256), 4);
   const uint64_t by_requests = isLarge(allSums(tables)) ? 32 * tableShape().segment_bytes / (request + 1) : by_work;
   return std::clamp<uint64_t>(std::min(by_work, by_requests), 4, kMostPostings);
 }
 
 Partitioning climbing(SegmentCache& cache, const Tables& tables, size_t width) {
   const Table postings = tableOf(tables, inputOf(kPostingsTable));
-  Table read = allSums(tables);
+  Table read = countsAnew(tables) ? Table{} : allSums(tables);
   append(read, postings);
   const uint64_t few = fewPostings(cache, tables);
   const uint64_t most = std::clamp(rowCount(postings) / kTasksForAllCores, few, kMostPostings);
   return {BackupTask::kClimb, joinRows(cache, postings, read, std::min(few, kLeastPostings), most), kIdBytes,
-          shareOf(width, 1)};
+          shareOf(width, countsAnew(tables) ? 2 : 1)};
 }
 
 Partitioning postingAll(size_t width) { return {BackupTask::kPostAll, 262144, kIdBytes, shareOf(width, 2)}; }
@@ -113,6 +119,8 @@ std::vector<WantedSums> wantedSums(const std::vector<ProjectTop>& tops, const La
 // The sums are not final, so it may overlook some. The last task then looks those up.
 void findTops(BackupContext& context, Walk& walk, Step& step) {
   Climb climb(walk.cache, walk.tables, walk.catalog.root, {});
+  // The upper directories have no rows yet.
+  if (Step unused(step.stamp()); countsAnew(walk.tables)) climb.run(unused);
   uint64_t mounts_above = 0;
   std::vector<WantedSums> wanted = wantedSums(topsOf(context, walk, climb, mounts_above), readLastRows(context, walk));
   std::ranges::sort(wanted, {}, &WantedSums::directory);
@@ -148,6 +156,7 @@ class RowWriter {
     DirectorySums rest = climb.sumsOf({{root}})[0];
     totals_.root = rest.sums;
     matchByPaths(tops);
+    findReplaced(tops);
     for (size_t i = 0; i < tops.size(); ++i, yieldIfBusy()) {
       write(tops[i], below[i]);
       rest = {root, rest.sums - below[i].sums, rest.marks - below[i].marks};
@@ -171,6 +180,32 @@ class RowWriter {
     }
   }
 
+  // Where a project's top has been deleted and made anew, the new one has lost the old one's files.
+  void findReplaced(const std::vector<ProjectTop>& tops) {
+    TableReader rows(walk_.cache, tableOf(context_.base(walk_.state).tables, kProjectsTable));
+    for (const ProjectTop& top : tops) {
+      const std::optional<Bytes> stored = last_rows_.contains(top.id) ? std::nullopt : rows.get('/' + top.path);
+      if (!stored) continue;
+      const auto row = decode<ProjectRow>(*stored);
+      if (!std::ranges::binary_search(tops, row.id, {}, &ProjectTop::id)) replaced_[top.id] = row;
+    }
+  }
+
+  void countChanges(const ProjectRow& last, const Marks& marks, ProjectRow& row) {
+    row.changed = marks.changed;
+    row.removed = std::max(last.files + marks.added, row.files) - row.files;
+    totals_.changed += row.changed;
+    totals_.removed += row.removed;
+    std::vector<MassChange>& changes = row.mass_changes = last.mass_changes;
+    std::erase_if(changes,
+                  [&](const MassChange& each) { return now_.seconds - each.noticed.seconds > kMassChangeSeconds; });
+    if (last.files < MassChange::kLeastFiles || 2 * (row.changed + row.removed) <= last.files) return;
+    // The first ones lead to the oldest snapshots.
+    if (changes.size() == kMostMassChanges) changes.pop_back();
+    changes.push_back({now_, context_.services.run, walk_.state.base->id, last.files, row.changed, row.removed});
+    ++totals_.counts.mass_changed;
+  }
+
   void noteVanished(const std::vector<ProjectTop>& tops) {
     const auto rest = last_rows_.find(walk_.catalog.root);
     if (rest == last_rows_.end()) return;
@@ -187,13 +222,14 @@ class RowWriter {
     vanishings_.push_back({claim_.tonight, walk_.state.base->id, totals_.counts.vanished});
   }
 
-  // Whether all that the look sees of the project, it sees tonight or later.
+  // Whether all that the rescan sees of the project, it sees tonight or later.
   bool beginsTurn(const ProjectTop& top, bool is_new) {
-    if (!walk_.state.closing.goes_on || !claim_.saved || walk_.state.closing.look.undated || top.path.empty())
+    if (!walk_.state.wind_down.goes_on || !claim_.saved || walk_.state.wind_down.rescan_progress.undated ||
+        top.path.empty())
       return false;
     const Bytes key = idKey(top.id);
     if (is_new) return !walk_.base().record(top.id);
-    if (hasRow(walk_, kLastUnlookedTable, key)) return true;
+    if (hasRow(walk_, kLastUnscannedTable, key)) return true;
     return hasRow(walk_, kLastPendingTable, key) && walk_.base().names.scan(prefixRange(key)).row() == nullptr;
   }
 
@@ -212,10 +248,11 @@ class RowWriter {
     row.pending = marks.pending;
     row.kept = marks.kept;
     row.gone = top.is_kept;
+    if (!is_new || replaced_.contains(top.id)) countChanges(is_new ? replaced_.at(top.id) : last->second, marks, row);
     if (top.path.empty()) row.vanishings = vanishings_;
-    // Earlier nights of the look have left their marks on the row that it then belonged to.
+    // Earlier nights of the rescan have left their marks on the row that it then belonged to.
     const bool was_disturbed =
-        walk_.state.closing.goes_on && (is_new ? walk_.base().record(top.id).has_value() : row.disturbed);
+        walk_.state.wind_down.goes_on && (is_new ? walk_.base().record(top.id).has_value() : row.disturbed);
     const bool begins_turn = beginsTurn(top, is_new);
     row.disturbed = marks.disturbed > 0 || (!begins_turn && (was_disturbed || marks.earlier > 0));
     const uint64_t errors = std::max<uint64_t>(marks.errors, top.is_unlisted);
@@ -226,17 +263,19 @@ class RowWriter {
     row.skipped = advances ? marks.skipped : std::max(row.skipped, marks.skipped);
     row.mounts = top.path.empty() ? mounts_above_ : 0;
     row.lacks_history = (is_new ? history_is_lost_ : row.lacks_history) && !(advances && errors == 0);
-    const bool had_instant = (claim_.by_instant && marks.restless == 0) || (marks.moved == 0 && wasPinned(top.id));
+    const bool had_instant =
+        (claim_.by_instant && marks.still_changing == 0) || (marks.moved == 0 && wasPinned(top.id));
     row.proved = advances && (had_instant || (claim_.by_stillness && !row.disturbed));
-    if (!walk_.state.closing.goes_on) row.turn_began.reset();
+    if (!walk_.state.wind_down.goes_on) row.turn_began.reset();
     if (begins_turn) row.turn_began = claim_.tonight;
     if (advances)
-      row.saved = walk_.state.closing.goes_on ? std::max({row.saved, claim_.saved, row.turn_began}) : claim_.saved;
+      row.saved = walk_.state.wind_down.goes_on ? std::max({row.saved, claim_.saved, row.turn_began}) : claim_.saved;
     if (row.proved && row.errors + row.skipped == 0) {
       row.last_proved = row.saved;
       row.last_proved_in = context_.services.run;
     }
     step_.put(kProjectsTable, '/' + top.path, encode(row));
+    if (top.path.empty() || row.files == 0) return step_.put(kProjectCountsTable, '/' + top.path, encode(row));
     totals_.counts.add(top.path, stateOf(row));
   }
 
@@ -245,6 +284,9 @@ class RowWriter {
   const NightClaim& claim_;
   Step& step_;
   LastRows last_rows_ = readLastRows(context_, walk_);
+  // A night may be long, and the morning check must find its mass changes among the last day's.
+  const Time now_ = context_.parameters.date.value_or(wallClock());
+  LastRows replaced_;  // by the ids that have their paths now
   // For a project that has no row yet.
   bool history_is_lost_ = !walk_.state.base && walk_.state.result.sequence > 1;
   std::vector<Vanishing> vanishings_;
@@ -284,6 +326,8 @@ void planClimbing(Planner& run) {
   ++run.state.climbs;
   showNewSums(run);
   run.partition(inputOf(kPostingsTable), climbing(run.cache, run.stage.tables, run.width));
+  // Tonight's rows are not worth a stage of their own. Any merge of the postings takes them along.
+  planMerges(run.stage, {kNewSumsTable}, kWorkingDepth);
 }
 
 bool hasScatteredTops(Planner& run) {
@@ -293,6 +337,7 @@ bool hasScatteredTops(Planner& run) {
 
 void planFetchingTops(Planner& run) {
   showNewSums(run);
+  run.stage.tables[inputOf(kPostingsTable)] = tableOf(run.stage.tables, kPostingsTable);
   run.stage.tasks.push_back(makeTask(BackupTask::kFindTops, true));
 }
 
@@ -306,10 +351,23 @@ void planProjectRows(Planner& run, Time time) {
 void takeProjectRows(Planner& run, const Sums& totals) {
   Tables& tables = run.stage.tables;
   const auto written = decode<ProjectTotals>(TableReader(run.cache, tables[kProjectCountsTable]).get("totals").value());
-  run.state.projects = written.counts;
   // The rows' grades do not rest on the sums, so the snapshot is good. The next night counts anew.
   tables[kSumsTable] = written.root == totals ? allSums(tables) : Table{};
   tables.erase(kNewSumsTable);
+}
+
+void countProjectRows(Planner& run, const Snapshot& snapshot, NightRecord& tonight) {
+  TableReader table(run.cache, run.stage.tables[kProjectCountsTable]);
+  std::vector<Project> unjudged;
+  for (Cursor rows = table.scan(prefixRange("/")); rows.row(); rows.next(), yieldIfBusy())
+    unjudged.push_back({Bytes(rows.row()->key.substr(1)), decode<ProjectRow>(rows.row()->value)});
+  SnapshotReader reader(run.cache, snapshot);
+  judgeEmpty(reader, unjudged);
+  const auto totals = decode<ProjectTotals>(table.get("totals").value());
+  run.state.projects = totals.counts;
+  for (const auto& [path, row] : unjudged) run.state.projects.add(path, stateOf(row));
+  tonight.changed = totals.changed;
+  tonight.removed = totals.removed;
 }
 
 void addProjectRowTasks(TaskKinds& kinds, BackupContext& context, Walk& walk) {

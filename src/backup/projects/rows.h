@@ -20,8 +20,10 @@ bool hasScatteredTops(Planner& run);
 void planFetchingTops(Planner& run);
 // That task, which also writes the rows. It needs no stage of its own. `time` is that of the snapshot's night.
 void planProjectRows(Planner& run, Time time);
-// Gives the run's tables and state what that has written. `totals` are the snapshot's.
+// Gives the run's tables what that has written. `totals` are the snapshot's.
 void takeProjectRows(Planner& run, const Sums& totals);
+// Gives the run's state the projects' states, as every other command will see them, and `tonight` their changes.
+void countProjectRows(Planner& run, const Snapshot& snapshot, NightRecord& tonight);
 
 void addProjectRowTasks(TaskKinds& kinds, BackupContext& context, Walk& walk);
 

@@ -9,11 +9,26 @@
 namespace sheaf {
 namespace {
 
+constexpr size_t kSegmentBytesForAPosting = 256;
+
 // Zero if it is no directory of that catalog.
 ObjectId parentAsDirectory(const AuditedObject& object, ObjectId root) {
   if (!object.record || object.record->attributes.type != FileType::kDirectory) return {};
   if (object.id == root) return root;
   return object.parents.empty() ? ObjectId{} : object.parents[0];
+}
+
+bool isSavedFile(const AuditedObject& object) {
+  return object.record && object.record->data != ObjectRecord::kMissing &&
+         object.record->attributes.type != FileType::kDirectory;
+}
+
+// Ransomware may put the mtime back, and `touch` changes nothing else. So that counts only where there is no digest.
+bool haveSameContents(const AuditedObject& before, const AuditedObject& after) {
+  const Attributes& then = before.record->attributes;
+  const Attributes& now = after.record->attributes;
+  if (then.size != now.size || then.link_target != now.link_target) return false;
+  return before.digest && after.digest ? before.digest == after.digest : then.mtime == now.mtime;
 }
 
 // Leaves the ids of which the table has neither a row nor a deletion.
@@ -40,13 +55,15 @@ Sums Sums::operator-(const Sums& less) const {
 }
 
 Marks Marks::operator+(const Marks& more) const {
-  return {pending + more.pending,     errors + more.errors,   kept + more.kept,   restless + more.restless,
-          disturbed + more.disturbed, earlier + more.earlier, moved + more.moved, skipped + more.skipped};
+  return {pending + more.pending,     errors + more.errors,   kept + more.kept,   still_changing + more.still_changing,
+          disturbed + more.disturbed, earlier + more.earlier, moved + more.moved, skipped + more.skipped,
+          changed + more.changed,     added + more.added};
 }
 
 Marks Marks::operator-(const Marks& less) const {
-  return {pending - less.pending,     errors - less.errors,   kept - less.kept,   restless - less.restless,
-          disturbed - less.disturbed, earlier - less.earlier, moved - less.moved, skipped - less.skipped};
+  return {pending - less.pending,     errors - less.errors,   kept - less.kept,   still_changing - less.still_changing,
+          disturbed - less.disturbed, earlier - less.earlier, moved - less.moved, skipped - less.skipped,
+          changed - less.changed,     added - less.added};
 }
 
 // There is one for each directory, and few have marks.
@@ -67,6 +84,7 @@ void Posting::add(const Posting& more) {
   sums = sums + more.sums;
   marks = marks + more.marks;
   if (more.parent) parent = more.parent;
+  awaited += more.awaited;
 }
 
 // It counts as the audit's totals do.
@@ -87,15 +105,30 @@ void Postings::addChange(const AuditedObject& before, const AuditedObject& after
   addSide(before, /*is_new=*/false);
   addSide(after, /*is_new=*/true);
   const ObjectId parent = parentAsDirectory(after, root_);
-  if (parent != parentAsDirectory(before, root_)) postings_[after.id].parent = parent;
+  if (parent == parentAsDirectory(before, root_)) return;
+  postings_[after.id].parent = parent;
+  if (parent && parent != after.id) ++postings_[parent].awaited;
+}
+
+void Postings::markChange(const AuditedObject& before, const AuditedObject& after) {
+  const bool is_new = !isSavedFile(before);
+  if (!isSavedFile(after) || (!is_new && haveSameContents(before, after))) return;
+  for (const ObjectId parent : after.parents) ++(postings_[parent].marks.*(is_new ? &Marks::added : &Marks::changed));
 }
 
 void Postings::write(ByteView task, Step& step) const {
   Bytes number;
-  Encoder(number).fixed64(XXH3_64bits(task.data(), task.size()));
+  Encoder(number).fixed64(XXH3_64bits_withSeed(task.data(), task.size(), spills_));
   for (const auto& [id, posting] : postings_) {
     if (posting != Posting{}) step.put(kPostingsTable, idKey(id) + number, encode(posting));
   }
+}
+
+void Postings::spill(ByteView task, Step& step) {
+  if (postings_.size() < tableShape().segment_bytes / kSegmentBytesForAPosting + 2) return;
+  write(task, step);
+  postings_.clear();
+  ++spills_;
 }
 
 Table allSums(const Tables& tables) {
@@ -110,6 +143,7 @@ Climb::Climb(SegmentCache& cache, const Tables& tables, ObjectId root, KeyRange 
       tonights_(cache, tableOf(tables, inputOf(kNewSumsTable))),
       last_(cache, tableOf(tables, kSumsTable)),
       range_(std::move(range)),
+      counts_anew_(countsAnew(tables)),
       onward_(root) {}
 
 void Climb::post(ObjectId id, const Posting& posting) {
@@ -159,6 +193,19 @@ std::optional<ObjectId> Climb::parentOf(ObjectId id, const Directory& directory)
   return directory.row && directory.row->parent != id ? std::optional(directory.row->parent) : std::nullopt;
 }
 
+void Climb::finish(ObjectId id, Directory& directory, Step& step) {
+  const bool reports = counts_anew_ && directory.placed;
+  // The last task has all that is left, so nothing could come later.
+  const bool is_last = range_.from.empty() && range_.to.empty();
+  if (reports && directory.posting.awaited != 0 && !is_last) return onward_.add(id, directory.posting);
+  Posting posting{directory.posting.sums, directory.posting.marks};
+  directory.row->sums = directory.row->sums + posting.sums;
+  directory.row->marks = directory.row->marks + posting.marks;
+  if (directory.placed || posting != Posting{}) step.put(kNewSumsTable, idKey(id), encode(*directory.row));
+  if (reports) --posting.awaited;
+  if (const std::optional<ObjectId> parent = parentOf(id, directory)) post(*parent, posting);
+}
+
 // Each directory once, after all below it.
 void Climb::passUp(Step& step) {
   std::vector<ObjectId> ready;
@@ -170,23 +217,23 @@ void Climb::passUp(Step& step) {
     ready.pop_back();
     Directory& directory = directories_.at(id);
     if (!directory.row) continue;
-    const Posting posting{directory.posting.sums, directory.posting.marks};
-    directory.row->sums = directory.row->sums + posting.sums;
-    directory.row->marks = directory.row->marks + posting.marks;
-    if (directory.placed || posting != Posting{}) step.put(kNewSumsTable, idKey(id), encode(*directory.row));
+    finish(id, directory, step);
     const std::optional<ObjectId> parent = parentOf(id, directory);
-    if (!parent) continue;
-    post(*parent, posting);
-    if (owns(*parent) && --directories_.at(*parent).waits_for == 0) ready.push_back(*parent);
+    if (parent && owns(*parent) && --directories_.at(*parent).waits_for == 0) ready.push_back(*parent);
   }
 }
 
 void Climb::run(Step& step) {
-  for (Cursor rows = postings_.scan(range_); rows.row(); rows.next(), yieldIfBusy())
+  // A night's tasks are small, and share pages.
+  for (Cursor rows = counts_anew_ ? postings_.scanWhole(range_, Deletions::kHide) : postings_.scan(range_); rows.row();
+       rows.next(), yieldIfBusy())
     post(keyId(rows.row()->key), decode<Posting>(rows.row()->value));
   while (!unloaded_.empty()) {
     const std::vector<ObjectId> level = std::exchange(unloaded_, {});
-    loadLastRows(loadTonightsRows(level));
+    std::vector<ObjectId> known = level;
+    if (counts_anew_)
+      std::erase_if(known, [this](ObjectId id) { return directories_.at(id).posting.parent.has_value(); });
+    loadLastRows(loadTonightsRows(std::move(known)));
     for (const ObjectId id : level) {
       Directory& directory = directories_.at(id);
       if (directory.posting.parent) place(id, directory, step);

@@ -5,6 +5,9 @@
 // The audit *posts* the difference that each changed object makes to the directories that hold it. The postings then
 // climb the new tree. A directory that has moved takes its old sums from its old parent to its new one, so nothing
 // below it is read. Tonight's notes climb along as marks, and so find their project.
+//
+// Where all is counted anew, a directory stays among the postings until its subdirectories have reported. So each row
+// is written once, and no stage looks one up.
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
@@ -32,11 +35,14 @@ struct Marks {
   uint64_t errors = 0;
   uint64_t kept = 0;
   // Against a proof by an instant, and against one by the stillness of a look.
-  uint64_t restless = 0;
+  uint64_t still_changing = 0;
   uint64_t disturbed = 0;
   uint64_t earlier = 0;  // against the second, unless the project's turn has begun tonight
   uint64_t moved = 0;    // against any proof
-  uint64_t skipped = 0;  // as in ProjectRow
+  // As in ProjectRow.
+  uint64_t skipped = 0;
+  uint64_t changed = 0;
+  uint64_t added = 0;  // the names of files that the base lacks
 
   Marks operator+(const Marks& more) const;
   Marks operator-(const Marks& less) const;
@@ -58,6 +64,7 @@ struct Posting {
   Sums sums;
   Marks marks;
   std::optional<ObjectId> parent;  // if it has another than before; zero if it is gone
+  uint64_t awaited = 0;            // subdirectories that it has got, less those that have reported
 
   void add(const Posting& more);
   bool operator==(const Posting&) const = default;
@@ -74,14 +81,19 @@ class Postings {
 
   void add(ObjectId directory, const Posting& posting) { postings_[directory].add(posting); }
   void addChange(const AuditedObject& before, const AuditedObject& after);
+  // Where there is a base: marks a file as added or changed.
+  void markChange(const AuditedObject& before, const AuditedObject& after);
   // `task` must differ from that of every other call in the stage.
   void write(ByteView task, Step& step) const;
+  // Writes what it has so far, if that is much: one segment can hold half a million directories.
+  void spill(ByteView task, Step& step);
 
  private:
   void addSide(const AuditedObject& object, bool is_new);
 
   ObjectId root_;
   boost::unordered_flat_map<ObjectId, Posting, IdHash> postings_;
+  uint64_t spills_ = 0;
 };
 
 struct WantedSums {
@@ -114,6 +126,7 @@ class Climb {
   std::vector<ObjectId> loadTonightsRows(std::vector<ObjectId> ids);
   void place(ObjectId id, Directory& directory, Step& step);
   std::optional<ObjectId> parentOf(ObjectId id, const Directory& directory) const;
+  void finish(ObjectId id, Directory& directory, Step& step);
   void passUp(Step& step);
 
   TableReader postings_;
@@ -121,11 +134,13 @@ class Climb {
   TableReader tonights_;
   TableReader last_;
   const KeyRange range_;
+  const bool counts_anew_;
   std::unordered_map<ObjectId, Directory, IdHash> directories_;
   std::vector<ObjectId> unloaded_;
   Postings onward_;
 };
 
+inline bool countsAnew(const Tables& tables) { return !hasRows(tables, kSumsTable); }
 // The last snapshot's rows, and tonight's over them.
 Table allSums(const Tables& tables);
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "backup/run/stirs.h"
-#include "backup/walk/look_entries.h"
+#include "backup/run/change_signs.h"
+#include "backup/walk/rescan_entries.h"
 
 namespace sheaf {
 namespace {
@@ -45,8 +45,8 @@ std::vector<ProjectTop> findProjects(Walk& walk, const ExcludeRules& rules,
     const Bytes key = idKey(directory.id);
     Cursor own = notes.scan(prefixRange(key));
     addNotes(walk, own, key, directory);
-    if (hasRow(walk, kStirsTable, stirKey(directory.id, Stir::kLeft)))
-      directory.above.restless = directory.above.disturbed = directory.above.moved = 1;
+    if (hasRow(walk, kChangeSignsTable, changeSignKey(directory.id, ChangeSign::kLeft)))
+      directory.above.still_changing = directory.above.disturbed = directory.above.moved = 1;
     Cursor on_names = notes.scan(prefixRange(idKey({}) + key));
     for (Cursor rows = walk.catalog.names.scan(prefixRange(key)); rows.row(); rows.next(), yieldIfBusy()) {
       if (++names > kMostNames || tops.size() == kMostProjects) return tops;

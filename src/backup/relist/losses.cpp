@@ -38,17 +38,17 @@ Ancestors ancestorsOf(Walk& walk, ObjectId directory) {
 
 bool lives(Walk& walk, ObjectId directory) { return ancestorsOf(walk, directory).lost_in.size() > 1; }
 
-void readOwedFile(Walk& walk, ObjectId id, Step& step) {
+void readOutstandingFile(Walk& walk, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
-  const Bytes owed = lossKey(id, LossRow::kOwedFile);
-  if (!record || (!record->old && record->data != ObjectRecord::kMissing)) return step.erase(kLossesTable, owed);
+  const Bytes outstanding = lossKey(id, LossRow::kOutstandingFile);
+  if (!record || (!record->old && record->data != ObjectRecord::kMissing)) return step.erase(kLossesTable, outstanding);
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
     Found found = findAt(walk, id, place);
     if (found.failed) step.count(kChangesCounter);
     // A directory that this pass has not come to was lost before, and not again.
     if (found.directory_lost && ancestorsOf(walk, place.parent).reach_root) noteLoss(walk, place.parent, step);
     if (!found.handle) continue;
-    step.erase(kLossesTable, owed);
+    step.erase(kLossesTable, outstanding);
     const Attributes& attributes = record->attributes;
     return spawnFile(
         walk,
@@ -63,8 +63,8 @@ LossRow kindOf(const OwnedRow& row) { return static_cast<LossRow>(row.key[kIdByt
 ObjectId alarmOf(Walk& walk, const OwnedRow& row) {
   const ObjectId id = keyId(row.key);
   if (kindOf(row) == LossRow::kUncaught) return decode<Uncaught>(row.value).parent;
-  if (kindOf(row) == LossRow::kOwedListing && lives(walk, id)) return id;
-  if (kindOf(row) != LossRow::kOwedFile) return {};
+  if (kindOf(row) == LossRow::kOutstandingListing && lives(walk, id)) return id;
+  if (kindOf(row) != LossRow::kOutstandingFile) return {};
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
     if (lives(walk, place.parent)) return place.parent;
   }
@@ -80,9 +80,9 @@ void forEachLoss(Walk& walk, BackupTask kind, const KeyRange& range, Step& step,
 
 }  // namespace
 
-void runOwedFiles(Walk& walk, const KeyRange& range, Step& step) {
-  forEachLoss(walk, BackupTask::kOwedFiles, range, step, [&](const OwnedRow& row) {
-    if (kindOf(row) == LossRow::kOwedFile) readOwedFile(walk, keyId(row.key), step);
+void runOutstandingFiles(Walk& walk, const KeyRange& range, Step& step) {
+  forEachLoss(walk, BackupTask::kOutstandingFiles, range, step, [&](const OwnedRow& row) {
+    if (kindOf(row) == LossRow::kOutstandingFile) readOutstandingFile(walk, keyId(row.key), step);
   });
 }
 
@@ -96,7 +96,7 @@ void runReport(Walk& walk, const KeyRange& range, Step& step) {
   forEachLoss(walk, BackupTask::kReportLosses, range, step, [&](const OwnedRow& row) {
     const ObjectId alarm = walk.state.relist.alarm ? alarmOf(walk, row) : ObjectId{};
     if (alarm) putNote(step, {.reason = Note::kUnproved, .id = alarm});
-    if (kindOf(row) != LossRow::kOwedListing) return;
+    if (kindOf(row) != LossRow::kOutstandingListing) return;
     if (const std::optional<Place> place = walk.catalog.placeOf(keyId(row.key))) {
       putNote(step, {.reason = Note::kSlipped, .place = *place});
     }

@@ -6,7 +6,7 @@
 
 namespace sheaf {
 
-BackupRows relisting(const Chores& chores);
+BackupRows relisting(const FollowUps& follow_ups);
 
 void addRelistTasks(TaskKinds& kinds, const TaskContext& task);
 

@@ -1,5 +1,5 @@
-// Finding an instant at which the entries of all restless directories are known. It is one task, since the pause that
-// it waits for may last only some milliseconds.
+// Finding an instant at which the entries of all still-changing directories are known. It is one task, since the pause
+// that it waits for may last only some milliseconds.
 
 #include <algorithm>
 #include <map>
@@ -38,7 +38,7 @@ class Pin {
   // False if there are too many.
   bool load(std::span<const KeyRange> ranges) {
     for (const KeyRange& range : ranges) {
-      for (Cursor rows = walk_.table(kRestlessTable).scan(range); rows.row(); rows.next()) {
+      for (Cursor rows = walk_.table(kStillChangingTable).scan(range); rows.row(); rows.next()) {
         if (watched_.size() > kMostPinned) return false;
         Watched& each = watched_[keyId(rows.row()->key)];
         each.node = decode<Node>(rows.row()->value);
@@ -86,7 +86,7 @@ class Pin {
     step.count(kPinnedCounter);
     for (const auto& [id, each] : watched_) {
       if (each.lost) continue;
-      if (project) step.put(kRestlessProjectsTable, pinKey(id, project), {});
+      if (project) step.put(kStillChangingProjectsTable, pinKey(id, project), {});
       step.put(kInstantTable, idKey(id), encode(PinnedDirectory{each.node, each.entries.has_value()}));
       if (!each.entries) continue;
       for (const auto& [name, entry] : *each.entries) step.put(kInstantTable, nameKey(id, name), encode(entry));
@@ -173,7 +173,7 @@ class Pin {
       Capture capture;
       const ObjectId known = row && row->type == FileType::kDirectory && !isStandIn(row->id) ? row->id : ObjectId{};
       const CaptureRequest status{
-          .status_only = true, .known_id = known, .known_mounts = &walk_.state.closing.source.mounts};
+          .status_only = true, .known_id = known, .known_mounts = &walk_.state.wind_down.source.mounts};
       const Outcome outcome = directory.capture(listed, status, capture);
       failed_ |= capture.newly_covers;
       if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return true;
@@ -240,14 +240,14 @@ void runPin(Walk& walk, const KeyRange& /*range*/, Step& step) {
   pin.writeUnrest(step);
 }
 
-bool pinProject(Walk& walk, ObjectId project, std::span<const ObjectId> restless, Step& step) {
-  if (restless.size() > kMostPinned) return false;
+bool pinProject(Walk& walk, ObjectId project, std::span<const ObjectId> still_changing, Step& step) {
+  if (still_changing.size() > kMostPinned) return false;
   std::vector<KeyRange> ranges;
-  for (const ObjectId id : restless) ranges.push_back(prefixRange(idKey(id)));
+  for (const ObjectId id : still_changing) ranges.push_back(prefixRange(idKey(id)));
   Pin pin(walk);
   const bool pinned = pin.load(ranges) && pin.awaitPause() && pin.writeInstant(project, step);
   pin.writeUnrest(step);
-  if (pinned) step.put(kRestlessProjectsTable, pinKey({}, project), {});
+  if (pinned) step.put(kStillChangingProjectsTable, pinKey({}, project), {});
   return pinned;
 }
 

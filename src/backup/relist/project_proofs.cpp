@@ -3,7 +3,7 @@
 #include <ranges>
 #include <set>
 
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 #include "backup/relist/proof.h"
 #include "backup/relist/proof_tasks.h"
 #include "backup/run/project_patterns.h"
@@ -19,7 +19,7 @@ struct GroupingTask {
 };
 
 Partitioning grouping(const std::vector<Bytes>& patterns, size_t width) {
-  Partitioning how = partitioningOf(BackupTask::kGroupRestless, width);
+  Partitioning how = partitioningOf(BackupTask::kGroupStillChanging, width);
   how.state = [patterns](const KeyRange& range) { return encode(GroupingTask{range, patterns}); };
   return how;
 }
@@ -41,31 +41,31 @@ ObjectId projectOf(Walk& walk, const ExcludeRules& rules, ObjectId directory) {
   return {};
 }
 
-// A row's value tells whether the last pass, or a pin or sweep since, has found the directory restless.
-void groupRestless(Walk& walk, const GroupingTask& task, Step& step) {
-  TableReader& table = walk.table(kRestlessTable);
+// A row's value tells whether the last pass, or a pin or sweep since, has found the directory still changing.
+void groupStillChanging(Walk& walk, const GroupingTask& task, Step& step) {
+  TableReader& table = walk.table(kStillChangingTable);
   if (spawnPartitions(table, task.range, grouping(task.patterns, walk.source.info().width), step)) return;
   const ExcludeRules rules = projectRules(task.patterns);
-  std::vector<std::pair<ObjectId, bool>> restless;
+  std::vector<std::pair<ObjectId, bool>> still_changing;
   for (Cursor rows = table.scan(task.range); rows.row(); rows.next())
-    restless.emplace_back(keyId(rows.row()->key), rows.row()->stamp >= walk.state.relist.pass_stamp);
-  parallelFor(restless.size(), kRelistConcurrency, [&](size_t i) {
-    const auto [id, lately] = restless[i];
+    still_changing.emplace_back(keyId(rows.row()->key), rows.row()->stamp >= walk.state.relist.pass_stamp);
+  parallelFor(still_changing.size(), kRelistConcurrency, [&](size_t i) {
+    const auto [id, lately] = still_changing[i];
     const ObjectId project = projectOf(walk, rules, id);
     if (!project) return;
     const std::optional<Bytes> tried = walk.table(kPinnedProjectsTable).get(idKey(project));
     if (!tried || decode<Pinning>(*tried) == Pinning::kSpoiled)
-      step.put(kRestlessProjectsTable, idKey(project) + idKey(id), encode(lately));
+      step.put(kStillChangingProjectsTable, idKey(project) + idKey(id), encode(lately));
   });
 }
 
 void pinProjects(Walk& walk, const KeyRange& range, Step& step) {
-  TableReader& table = walk.table(inputOf(kRestlessProjectsTable));
+  TableReader& table = walk.table(inputOf(kStillChangingProjectsTable));
   forEachId(walk, table, BackupTask::kPinProjects, range, step, [&](ObjectId project, auto rows) {
     if (std::ranges::none_of(rows, [](const OwnedRow& row) { return decode<bool>(row.value); })) return;
-    std::vector<ObjectId> restless;
-    for (const OwnedRow& row : rows) restless.push_back(keyId(ByteView(row.key).substr(kIdBytes)));
-    notePinning(project, pinProject(walk, project, restless, step) ? Pinning::kPinned : Pinning::kNoPause, step);
+    std::vector<ObjectId> still_changing;
+    for (const OwnedRow& row : rows) still_changing.push_back(keyId(ByteView(row.key).substr(kIdBytes)));
+    notePinning(project, pinProject(walk, project, still_changing, step) ? Pinning::kPinned : Pinning::kNoPause, step);
   });
 }
 
@@ -79,12 +79,12 @@ void plan(Planner& run, BackupTask kind, TableId table) { run.partition(table, p
 // Through a cache it would take too long.
 bool seeksProofs(Planner& run) {
   const RelistState& state = run.state.relist;
-  return state.pass > 1 && !state.proved && !isClosing(run) && counter(run.stage.counters, kCachedCounter) == 0;
+  return state.pass > 1 && !state.proved && !isWindingDown(run) && counter(run.stage.counters, kCachedCounter) == 0;
 }
 
 }  // namespace
 
-bool owesLastWays(Planner& run) { return seeksProofs(run) && goesByPath(run); }
+bool needsLastWays(Planner& run) { return seeksProofs(run) && goesByPath(run); }
 
 void planFindingLastWays(Planner& run) {
   run.state.relist.checked_ways = true;
@@ -99,15 +99,15 @@ bool mayPinProjects(Planner& run) {
   return has_try && seeksProofs(run) && !goesByPath(run);
 }
 
-void planGroupingRestless(Planner& run) {
+void planGroupingStillChanging(Planner& run) {
   ++run.state.relist.project_tries;
-  run.partition(kRestlessTable, grouping(run.context.parameters.projects, run.width));
+  run.partition(kStillChangingTable, grouping(run.context.parameters.projects, run.width));
 }
 
 void planPinningProjects(Planner& run) {
   run.stage.tables.erase(kInstantTable);
   run.stage.tables.erase(kSweptTable);
-  plan(run, BackupTask::kPinProjects, inputOf(kRestlessProjectsTable));
+  plan(run, BackupTask::kPinProjects, inputOf(kStillChangingProjectsTable));
 }
 
 void endPinningProjects(Planner& run) { run.state.relist.has_instant = run.added(kPinnedCounter) > 0; }
@@ -122,11 +122,11 @@ void endSweepingProjects(Planner& run) { run.state.relist.hopeful = run.added(kS
 void endCheckingProjects(Planner& run) {
   run.state.relist.hopeful |= run.added(kSpoiledCounter) > 0;
   run.state.relist.has_instant = false;
-  run.stage.tables.erase(kRestlessProjectsTable);
+  run.stage.tables.erase(kStillChangingProjectsTable);
 }
 
 void addProjectProofTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(BackupTask::kGroupRestless, walk, groupRestless);
+  kinds.add(BackupTask::kGroupStillChanging, walk, groupStillChanging);
   kinds.add(BackupTask::kPinProjects, walk, pinProjects);
   kinds.add(BackupTask::kSweepProjects, walk, sweepProjects);
 }

@@ -3,8 +3,8 @@
 // A proof for single projects, where the passes have found none for the whole tree (proof.h).
 //
 // A project in which the last pass found no change has one already. Any other gets a pin, a sweep and a check of its
-// own, so it needs a pause in its own restless directories alone. A sweep that fails has found more of those, so there
-// are a few tries. Where ids stand for paths there is no pin, and the last pass counts once the ways are checked.
+// own, so it needs a pause in its own still-changing directories alone. A sweep that fails has found more of those, so
+// there are a few tries. Where ids stand for paths there is no pin, and the last pass counts once the ways are checked.
 
 #include "backup/run/planner.h"
 #include "backup/walk/walk.h"
@@ -20,11 +20,11 @@ inline void notePinning(ObjectId project, Pinning pinning, Step& step) {
 }
 
 // The rows in the table of stages, in their order. They share some with proof.h.
-bool owesLastWays(Planner& run);
+bool needsLastWays(Planner& run);
 void planFindingLastWays(Planner& run);
 bool checksLastWays(Planner& run);
 bool mayPinProjects(Planner& run);
-void planGroupingRestless(Planner& run);
+void planGroupingStillChanging(Planner& run);
 void planPinningProjects(Planner& run);
 void endPinningProjects(Planner& run);
 void planSweepingProjects(Planner& run);

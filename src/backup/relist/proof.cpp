@@ -1,22 +1,23 @@
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 #include "backup/relist/proof_tasks.h"
 
 namespace sheaf {
 namespace {
 
-constexpr std::string_view kListedRestlessCounter = "relist_restless";
+constexpr std::string_view kListedStillChangingCounter = "relist_restless";
 
 void plan(Planner& run, BackupTask kind, TableId table) { run.partition(table, partitioningOf(kind, run.width)); }
 
 bool readsThroughCache(const Planner& run) { return counter(run.stage.counters, kCachedCounter) > 0; }
 
-void runListRestless(Walk& walk, const KeyRange& range, Step& step) {
-  forEachId(walk, walk.table(kRestlessTable), BackupTask::kListRestless, range, step, [&](ObjectId id, auto rows) {
-    if (static_cast<Unrest>(rows.back().key[kIdBytes]) == Unrest::kYoung || !walk.catalog.record(id)) return;
-    putNote(step, {.reason = Note::kUnproved, .id = id});
-    step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id}));
-    step.count(kListedRestlessCounter);
-  });
+void runListStillChanging(Walk& walk, const KeyRange& range, Step& step) {
+  forEachId(walk, walk.table(kStillChangingTable), BackupTask::kListStillChanging, range, step,
+            [&](ObjectId id, auto rows) {
+              if (static_cast<Unrest>(rows.back().key[kIdBytes]) == Unrest::kYoung || !walk.catalog.record(id)) return;
+              putNote(step, {.reason = Note::kUnproved, .id = id});
+              step.erase(kNotesTable, noteKey({.reason = Note::kStillChanging, .id = id}));
+              step.count(kListedStillChangingCounter);
+            });
 }
 
 void runListRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
@@ -25,8 +26,8 @@ void runListRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
 
 }  // namespace
 
-bool owesSurvey(Planner& run) {
-  if (run.state.list.in_look || run.state.relist.surveyed) return false;
+bool hasSurveyLeft(Planner& run) {
+  if (run.state.list.in_rescan || run.state.relist.surveyed) return false;
   return !run.context.source.info().trust.frozen() || counter(run.stage.counters, kNamelessDirectoriesCounter) > 0;
 }
 
@@ -72,20 +73,22 @@ void endCheck(Planner& run) {
   if (std::exchange(state.has_instant, false)) state.proved = run.added(kSpoiledCounter) == 0 && !leftTreeUnproved(run);
 }
 
-bool owesRest(Planner& run) { return run.has(kRestlessTable) || readsThroughCache(run); }
+bool needsRest(Planner& run) { return run.has(kStillChangingTable) || readsThroughCache(run); }
 
 void planRest(Planner& run) {
-  plan(run, BackupTask::kRest, kRestlessTable);
+  plan(run, BackupTask::kRest, kStillChangingTable);
   if (readsThroughCache(run)) run.stage.tasks.push_back(makeTask(BackupTask::kOutlastCache, RootTask{}));
 }
 
 bool endsUnproved(Planner& run) { return !run.state.relist.proved && !leftTreeUnproved(run); }
 
-void planListingRestless(Planner& run) { plan(run, BackupTask::kListRestless, kRestlessTable); }
+void planListingStillChanging(Planner& run) { plan(run, BackupTask::kListStillChanging, kStillChangingTable); }
 
-void endListingRestless(Planner& run) { run.state.relist.named_restless = run.added(kListedRestlessCounter) > 0; }
+void endListingStillChanging(Planner& run) {
+  run.state.relist.named_still_changing = run.added(kListedStillChangingCounter) > 0;
+}
 
-bool namedNoRestless(Planner& run) { return endsUnproved(run) && !run.state.relist.named_restless; }
+bool namedNoStillChanging(Planner& run) { return endsUnproved(run) && !run.state.relist.named_still_changing; }
 
 void planListingRoot(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTask::kListRoot, RootTask{})); }
 
@@ -103,7 +106,7 @@ void addProofTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kFindWays, walk, runFindWays);
   kinds.add(BackupTask::kCheckLevel, walk, runCheckLevel);
   kinds.add(BackupTask::kCheckWays, walk, runCheckWays);
-  kinds.add(BackupTask::kListRestless, walk, runListRestless);
+  kinds.add(BackupTask::kListStillChanging, walk, runListStillChanging);
   kinds.add(BackupTask::kListRoot, walk, runListRoot);
 }
 

@@ -5,10 +5,11 @@
 // if at each instant some directory is unproved, a hidden one can hop between them. A quiet pass is such a proof. After
 // any other:
 //
-// 1. One task asks the few restless directories in quick rounds, and lists them in memory, until a round finds them all
+// 1. One task asks the few still-changing directories in quick rounds, and lists them in memory, until a round finds
+// them all
 //    unchanged. That round's start is the instant (pin.cpp).
 // 2. A sweep goes down the tree of that instant, and must find all the others as the catalog has them. Any that is not
-//    joins the restless. Beside it, the entries that only the first step has seen are taken in (sweep.cpp).
+//    joins the still-changing ones. Beside it, the entries that only the first step has seen are taken in (sweep.cpp).
 // 3. Each directory of that tree must now have been listed whole, and each file that is still in it read (sweep.cpp).
 //
 // Where ids stand for paths, a move can only be told from the listings, so the catalog itself must be that instant's.
@@ -28,7 +29,7 @@ constexpr std::string_view kNamelessDirectoriesCounter = "list_nameless_director
 bool goesByPath(const Planner& run);
 
 // The rows in the table of stages, in their order.
-bool owesSurvey(Planner& run);
+bool hasSurveyLeft(Planner& run);
 void planSurvey(Planner& run);
 bool seeksInstant(Planner& run);
 void planPinning(Planner& run);
@@ -38,16 +39,16 @@ void planSweep(Planner& run);
 void endSweep(Planner& run);
 void planCheck(Planner& run);
 void endCheck(Planner& run);
-bool owesWays(Planner& run);
+bool needsWays(Planner& run);
 void planFindingWays(Planner& run);
 void planCheckingWays(Planner& run);
 void endCheckingWays(Planner& run);
-bool owesRest(Planner& run);
+bool needsRest(Planner& run);
 void planRest(Planner& run);
 bool endsUnproved(Planner& run);
-void planListingRestless(Planner& run);
-void endListingRestless(Planner& run);
-bool namedNoRestless(Planner& run);
+void planListingStillChanging(Planner& run);
+void endListingStillChanging(Planner& run);
+bool namedNoStillChanging(Planner& run);
 void planListingRoot(Planner& run);
 
 void addProofTasks(TaskKinds& kinds, Walk& walk);

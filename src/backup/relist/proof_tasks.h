@@ -12,7 +12,7 @@ constexpr std::string_view kCrowdedCounter = "relist_crowded";
 // Grows with everything that speaks against the instant.
 constexpr std::string_view kSpoiledCounter = "relist_spoiled";
 
-// In kInstantTable, by the id of a restless directory.
+// In kInstantTable, by the id of a still-changing directory.
 struct PinnedDirectory {
   Node node;
   bool listed = false;  // its entries follow; if not, they were the catalog's
@@ -52,7 +52,7 @@ void runOutlastCache(Walk& walk, const RootTask& task, Step& step);
 // pin.cpp
 void runPin(Walk& walk, const KeyRange& range, Step& step);
 // False if it has found no instant.
-bool pinProject(Walk& walk, ObjectId project, std::span<const ObjectId> restless, Step& step);
+bool pinProject(Walk& walk, ObjectId project, std::span<const ObjectId> still_changing, Step& step);
 // That writes such keys to kRestlessProjectsTable: for each directory that it has pinned, and one for the id zero.
 inline Bytes pinKey(ObjectId directory, ObjectId project) { return idKey(directory) + idKey(project); }
 // sweep.cpp

@@ -37,13 +37,13 @@ Duration pauseAfter(Duration waited) { return std::clamp<Duration>(waited / 4, 4
 void runOutlastCache(Walk& walk, const RootTask& /*task*/, Step& /*step*/) {
   const std::optional<Bytes> seconds = walk.table(kRestedTable).get(idKey({}));
   const Instant end = now() + (seconds ? decode<uint8_t>(*seconds) : 0) * 1s;
-  while (now() < end && walk.source.allows(ClosingSource::Calls::kListings)) sleepFor(100ms);
+  while (now() < end && walk.source.allows(WindDownSource::Calls::kListings)) sleepFor(100ms);
 }
 
 // One that changes is not waited for. The others may lie in projects that are still.
 void runRest(Walk& walk, const KeyRange& range, Step& step) {
   std::vector<Young> young;
-  forEachId(walk, walk.table(kRestlessTable), BackupTask::kRest, range, step, [&](ObjectId id, auto) {
+  forEachId(walk, walk.table(kStillChangingTable), BackupTask::kRest, range, step, [&](ObjectId id, auto) {
     const std::vector<DirectoryVisit> visits = visitsOf(walk, id);
     if (visits.size() == 1 && visits[0].stamp && !visits[0].settled) young.push_back({visits[0]});
   });

@@ -5,7 +5,7 @@
 
 #include "backup/relist/project_proofs.h"
 #include "backup/relist/proof_tasks.h"
-#include "backup/run/stirs.h"
+#include "backup/run/change_signs.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/write.h"
 
@@ -50,7 +50,7 @@ bool enterIfPinned(Walk& walk, ObjectId id, std::vector<ObjectId> above, ObjectI
   const std::optional<PinnedDirectory> pinned = pinnedAs(walk, id);
   if (!pinned || std::ranges::count(above, id) > 0) return pinned.has_value();
   // It has moved, and what is known of it may be of another project's instant.
-  if (project && projectsOf(walk.table(kRestlessProjectsTable), id) != std::vector{project}) {
+  if (project && projectsOf(walk.table(kStillChangingProjectsTable), id) != std::vector{project}) {
     spoil(pinned->node, Unrest::kChanged, project, step);
     return true;
   }
@@ -111,7 +111,7 @@ class Sweep {
     Node node = visits.back().node;
     Capture capture;
     const CaptureRequest status{
-        .status_only = true, .known_id = entry.id, .known_mounts = &walk_.state.closing.source.mounts};
+        .status_only = true, .known_id = entry.id, .known_mounts = &walk_.state.wind_down.source.mounts};
     const Outcome outcome = directory_ ? directory_->capture({entry.name, entry.type}, status, capture)
                                        : walk_.source.capture(node.handle, entry.type, status, capture);
     if (capture.newly_covers) listNewlyCovered({parent_.handle.id, entry.name}, step_);
@@ -130,7 +130,7 @@ class Sweep {
         return spoil(task_.project, step_);
       above.push_back(entry.id);
     }
-    // The next try is to know all that are restless.
+    // The next try is to know all that are still changing.
     enter(walk_, node, std::move(above), task_.project, step_);
   }
 
@@ -171,17 +171,17 @@ void spoilListed(Walk& walk, ObjectId directory, Step& step) {
 }
 
 // The catalog keeps a subdirectory that had left by the instant, so nothing is proved of a project there.
-void stirIfLeft(Walk& walk, ObjectId directory, Step& step) {
+void noteChangeIfLeft(Walk& walk, ObjectId directory, Step& step) {
   for (Cursor rows = walk.catalog.names.scan(prefixRange(idKey(directory))); rows.row(); rows.next()) {
     const NameRow held = decodeName(rows.row()->value);
     if (held.type != FileType::kDirectory || held.excluded || visitsOf(walk, held.id).empty()) continue;
     const std::optional<Bytes> pinned = walk.table(kInstantTable).get(rows.row()->key);
-    if (!pinned || decode<PinnedEntry>(*pinned).id != held.id) stir(step, held.id, Stir::kLeft);
+    if (!pinned || decode<PinnedEntry>(*pinned).id != held.id) noteChange(step, held.id, ChangeSign::kLeft);
   }
 }
 
 // A file that has lost its name was touched, and is listed. Any other may be untouched.
-void checkOwedFile(Walk& walk, ObjectId id, Step& step) {
+void checkOutstandingFile(Walk& walk, ObjectId id, Step& step) {
   const std::optional<ObjectRecord> record = walk.catalog.record(id);
   if (!record || (!record->old && record->data != ObjectRecord::kMissing)) return;
   for (const Place& place : walk.catalog.places(id, kMostLinks)) {
@@ -219,7 +219,7 @@ void runSweepRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
 }
 
 void sweepIfPinned(Walk& walk, ObjectId project, Step& step) {
-  if (!walk.table(kRestlessProjectsTable).get(pinKey({}, project))) return;
+  if (!walk.table(kStillChangingProjectsTable).get(pinKey({}, project))) return;
   const std::vector<DirectoryVisit> visits = visitsOf(walk, project);
   // Its id would also lead to one that has left the source with a directory above it.
   const std::optional<Place> place = walk.catalog.placeOf(project);
@@ -251,12 +251,12 @@ void runCheckPinned(Walk& walk, const KeyRange& range, Step& step) {
   forEachListed(walk, BackupTask::kCheckPinned, range, step, [&](const Node& directory, const NewEntries& pinned) {
     if (!wasSwept(walk, directory.handle.id)) return;
     if (!isEntered(walk, directory.handle.id)) return step.count(kSpoiledCounter);
-    stirIfLeft(walk, directory.handle.id, step);
+    noteChangeIfLeft(walk, directory.handle.id, step);
     // A file that keeps moving can have dodged every lookup, but not the instant.
     for (const auto& [place, entry] : pinned) {
       if (isHeld(walk, walk.catalog.name(place), entry)) continue;
       if (entry.type == FileType::kDirectory) {
-        stir(step, place.parent, Stir::kMoved);
+        noteChange(step, place.parent, ChangeSign::kMoved);
       } else {
         putNote(step, {.reason = Note::kSlipped, .place = place});
       }
@@ -268,8 +268,8 @@ void runCheckLosses(Walk& walk, const KeyRange& range, Step& step) {
   forEachId(walk, walk.table(kLossesTable), BackupTask::kCheckLosses, range, step, [&](ObjectId id, auto rows) {
     for (const OwnedRow& row : rows) {
       const auto kind = static_cast<LossRow>(row.key[kIdBytes]);
-      if (kind == LossRow::kOwedListing && wasSwept(walk, id)) spoilListed(walk, id, step);
-      if (kind == LossRow::kOwedFile) checkOwedFile(walk, id, step);
+      if (kind == LossRow::kOutstandingListing && wasSwept(walk, id)) spoilListed(walk, id, step);
+      if (kind == LossRow::kOutstandingFile) checkOutstandingFile(walk, id, step);
     }
   });
 }

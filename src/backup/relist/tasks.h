@@ -39,7 +39,7 @@ void runDescend(Walk& walk, const NamesTask& task, Step& step);
 void runOldNames(Walk& walk, const NamesTask& task, Step& step);
 
 // losses.cpp
-void runOwedFiles(Walk& walk, const KeyRange& range, Step& step);
+void runOutstandingFiles(Walk& walk, const KeyRange& range, Step& step);
 void runJudge(Walk& walk, const KeyRange& range, Step& step);
 void runReport(Walk& walk, const KeyRange& range, Step& step);
 

@@ -5,10 +5,10 @@
 
 #include "backup/run/ways.h"
 
-#include "backup/night/closing.h"
+#include "backup/night/wind_down.h"
 #include "backup/relist/proof_tasks.h"
+#include "backup/run/change_signs.h"
 #include "backup/run/mount_kinds.h"
-#include "backup/run/stirs.h"
 
 namespace sheaf {
 namespace {
@@ -41,7 +41,7 @@ void checkWay(Walk& walk, ByteView key, Step& step) {
   DirectoryVisit met;
   const Outcome outcome = meet(walk, visits.back().node, met);
   if (isExcused(walk, id, outcome) || (outcome.ok() && provesListing(visits, met))) return;
-  if (walk.state.relist.checked_ways) return stir(step, id, Stir::kLeft);
+  if (walk.state.relist.checked_ways) return noteChange(step, id, ChangeSign::kLeft);
   spoil(visits.back().node, Unrest::kChanged, {}, step);
 }
 
@@ -52,7 +52,7 @@ bool goesByPath(const Planner& run) {
          counter(run.stage.counters, kByPathCounter) > 0 || !kindsOfMounts(run).by_path.empty();
 }
 
-bool owesWays(Planner& run) { return run.state.relist.proved && goesByPath(run); }
+bool needsWays(Planner& run) { return run.state.relist.proved && goesByPath(run); }
 
 void planFindingWays(Planner& run) {
   run.stage.tables.erase(kWaysTable);
@@ -67,7 +67,7 @@ void planCheckingWays(Planner& run) {
 }
 
 void endCheckingWays(Planner& run) {
-  if (owesWays(run)) run.state.relist.proved = run.added(kSpoiledCounter) == 0 && !leftTreeUnproved(run);
+  if (needsWays(run)) run.state.relist.proved = run.added(kSpoiledCounter) == 0 && !leftTreeUnproved(run);
 }
 
 void runFindWays(Walk& walk, const KeyRange& range, Step& step) {

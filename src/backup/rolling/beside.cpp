@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "backup/catchup/catch_up.h"
-#include "backup/night/closing.h"
 #include "backup/night/reread.h"
+#include "backup/night/wind_down.h"
 #include "backup/rolling/review.h"
 #include "backup/rolling/rolling.h"
 #include "backup/rolling/sweep.h"
@@ -16,8 +16,9 @@ namespace {
 // The names are cut evenly by their indexes. A directory with so many cuts may have too many for the sweep.
 constexpr uint64_t kNamesBetweenCuts = kMostSweptNames / 8;
 constexpr size_t kCutsInLargeDirectory = 5;
-// Each is read once, by few walkers.
+// Each table is read once, but every task asks the store for every layer. So only few tasks can afford many layers.
 constexpr size_t kDeepestForStriking = 64;
+constexpr uint64_t kFewFindings = 262144;
 
 Partitioning striking(size_t width) { return {BackupTask::kStrikeFindings, 8192, kIdBytes, shareOf(width, 4)}; }
 Partitioning reviewing(size_t width) { return {BackupTask::kReviewFindings, 512, kIdBytes, shareOf(width, 8)}; }
@@ -98,6 +99,7 @@ void strikeFindings(Walk& walk, const KeyRange& range, Step& step) {
     explanations.strike(finding);
     if (!finding.isEmpty()) left.push_back(std::move(finding));
   }
+  walk.catalog.expectScatteredLookups();
   parallelFor(left.size(), kBatchConcurrency, [&](size_t i) {
     strikeUnsaved(walk, left[i]);
     if (!left[i].isEmpty()) step.put(kFindingsTable, idKey(left[i].id), encode(left[i]));
@@ -112,13 +114,13 @@ void reviewLeftFindings(Walk& walk, const KeyRange& range, Step& step) {
   reviewFindings(walk, findings, step);
 }
 
-Rota::Share stretchesWithFindings(Planner& run) {
-  const Rota& rota = run.state.rolling.rota;
-  Rota::Share places;
+RescanSchedule::Share stretchesWithFindings(Planner& run) {
+  const RescanSchedule& rescan_schedule = run.state.rolling.rescan_schedule;
+  RescanSchedule::Share places;
   TableReader findings(run.cache, tableOf(run.stage.tables, kFindingsTable));
   for (Cursor rows = findings.scan({}); rows.row();) {
-    places.push_back(rota.placeOf(keyId(rows.row()->key)));
-    const Bytes end = keysOf(rota, places.back()).to;
+    places.push_back(rescan_schedule.placeOf(keyId(rows.row()->key)));
+    const Bytes end = keysOf(rescan_schedule, places.back()).to;
     if (end.empty()) break;
     rows.seek(end);
   }
@@ -152,11 +154,12 @@ bool sweepsBeside(Planner& run) {
   const RollingState& state = run.state.rolling;
   if (run.state.mode != BackupMode::kLog || !hasShare(run)) return false;
   // The seal must know whether a share has ended, if the verdict rests on that.
-  if (state.owes_all || state.rota.late(periodOf(run), run.state.walk_began) > 0) return false;
+  if (state.needs_all || state.rescan_schedule.late(periodOf(run), run.state.walk_began) > 0) return false;
   // The sweep passes over a pending directory, which the night may finish without listing it.
   if (run.state.base->pending > 0) return false;
-  // Errands take all stretches at once, so a deadline may leave none finished. And going back would lose the rereading.
-  return !(state.was_cut && run.context.parameters.has_deadline) && !owesRereads(run);
+  // Background tasks take all stretches at once, so a deadline may leave none finished. And going back would lose the
+  // rereading.
+  return !(state.was_cut && run.context.parameters.has_deadline) && !needsRereads(run);
 }
 
 void planSweepBeside(Planner& run) {
@@ -164,25 +167,26 @@ void planSweepBeside(Planner& run) {
   chooseShare(run);
   state.beside = std::exchange(state.due, {});
   for (const uint32_t place : state.beside | std::views::reverse)
-    run.stage.tasks.push_back(makeSweepTask(keysOf(state.rota, place), run.width));
+    run.stage.tasks.push_back(makeSweepTask(keysOf(state.rescan_schedule, place), run.width));
 }
 
 bool mayHaveLargeDirectories(Planner& run) {
   const RollingState& state = run.state.rolling;
-  return !state.beside.empty() && !state.way_back && !isClosing(run) && !isInVain(run) &&
+  return !state.beside.empty() && !state.way_back && !isWindingDown(run) && !isInVain(run) &&
          rowCount(tableOf(run.stage.tables, kNamesTable)) > kMostSweptNames;
 }
 
 void planLargeDirectories(Planner& run) {
   const RollingState& state = run.state.rolling;
   for (const uint32_t place : state.beside)
-    run.stage.tasks.push_back(makeTask(BackupTask::kFindLarge, keysOf(state.rota, place), shareOf(run.width, 16)));
+    run.stage.tasks.push_back(
+        makeTask(BackupTask::kFindLarge, keysOf(state.rescan_schedule, place), shareOf(run.width, 16)));
 }
 
 void keepWayBack(Planner& run) {
   RollingState& rolling = run.state.rolling;
   if (rolling.beside.empty() || rolling.way_back) return;
-  if (isClosing(run) || isInVain(run)) return giveUpSweep(run);
+  if (isWindingDown(run) || isInVain(run)) return giveUpSweep(run);
   BackupState state = run.state;
   state.rolling = {};
   WayBack& way = rolling.way_back.emplace(encode(state));
@@ -215,8 +219,9 @@ void readSinceFirstCut(Planner& run) {
 
 // Planner::merge() would take sealed tables along.
 void mergeForStriking(Planner& run) {
+  const bool are_few = rowCount(tableOf(run.stage.tables, kFindingsTable)) <= kFewFindings;
   planMerges(run.stage, {kFindingsTable, kRefreshedObjects, kRefreshedPlaces, kDirtyObjects, kDirtyPlaces},
-             kDeepestForStriking);
+             are_few ? kDeepestForStriking : inputDepth(run.cache));
 }
 
 void planStriking(Planner& run) {
@@ -226,13 +231,13 @@ void planStriking(Planner& run) {
 
 void endSweepBeside(Planner& run) {
   if (run.state.rolling.beside.empty()) return;
-  const bool heeds = run.context.obeys(isClosing(run) ? ChurnRule::kKeepUnsweptDue : ChurnRule::kReviewWhatIsLeft);
-  const Rota::Share left = heeds ? stretchesWithFindings(run) : Rota::Share();
-  Rota::Share done = std::exchange(run.state.rolling.beside, {});
+  const bool heeds = run.context.obeys(isWindingDown(run) ? ChurnRule::kKeepUnsweptDue : ChurnRule::kReviewWhatIsLeft);
+  const RescanSchedule::Share left = heeds ? stretchesWithFindings(run) : RescanSchedule::Share();
+  RescanSchedule::Share done = std::exchange(run.state.rolling.beside, {});
   std::erase_if(done, [&](uint32_t place) { return std::ranges::binary_search(left, place); });
   run.state.rolling.advance(done, run.state.walk_began);
-  run.state.rolling.was_cut = !left.empty() && isClosing(run);
-  if (left.empty() || isClosing(run)) return giveUpSweep(run);
+  run.state.rolling.was_cut = !left.empty() && isWindingDown(run);
+  if (left.empty() || isWindingDown(run)) return giveUpSweep(run);
   goBack(run);
   run.state.rolling.way_back.reset();
   run.state.rolling.reviewing = left;
@@ -242,10 +247,10 @@ void planReviewingFindings(Planner& run) { run.partition(inputOf(kFindingsTable)
 
 void giveUpSweep(Planner& run) {
   RollingState& state = run.state.rolling;
-  state.was_cut |= !state.beside.empty() && isClosing(run);
+  state.was_cut |= !state.beside.empty() && isWindingDown(run);
   state.beside.clear();
   state.way_back.reset();
-  run.stage.errands = Errands::kNone;
+  run.stage.background_tasks = BackgroundTasks::kNone;
   for (const TableId id : {kFindingsTable, kRefreshedObjects, kRefreshedPlaces, kWayBackEntries})
     run.stage.tables.erase(id);
 }

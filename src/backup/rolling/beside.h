@@ -2,10 +2,10 @@
 
 // The rolling rescan beside a night from the log (journal/the-sweep-beside-the-night.md).
 //
-// Errands compare the share with the last snapshot from the night's first moment, so each logged change is among their
-// findings. Once the catalog is sealed, a finding is struck if the night has taken that object or name, or if a record
-// since the first cut makes the next night do so. Usually none is left, and the run publishes. Otherwise it goes back
-// to where it was before it read the late records, reviews what is left, and settles and seals again.
+// Background tasks compare the share with the last snapshot from the night's first moment, so each logged change is
+// among their findings. Once the catalog is sealed, a finding is struck if the night has taken that object or name, or
+// if a record since the first cut makes the next night do so. Usually none is left, and the run publishes. Otherwise it
+// goes back to where it was before it read the late records, reviews what is left, and settles and seals again.
 
 #include "backup/walk/plan.h"
 

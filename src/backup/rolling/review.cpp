@@ -68,7 +68,7 @@ void reviewFindings(Walk& walk, const std::vector<Finding>& findings, Step& step
   for (const Finding& finding : findings) {
     if (finding.names != Finding::kSameNames) spawnReview({finding.id, ReviewTask::kNames}, step);
     if (finding.object == Finding::kSame) continue;
-    if (walk.state.rolling.owes_all && finding.id != walk.catalog.root && finding.object != Finding::kSalvaged) {
+    if (walk.state.rolling.needs_all && finding.id != walk.catalog.root && finding.object != Finding::kSalvaged) {
       by_id.push_back(&finding);
     } else {
       by_name.emplace(finding.id, finding.type);

@@ -1,8 +1,8 @@
 #pragma once
 
 // The rolling rescan. Logs and lists leave things out, so each run that follows one also looks at a share of the tree
-// (rota.h, sweep.h). Changed objects are stored, and names are only compared, since the other end of a rename may lie
-// outside the share. A name that differs with no record to explain it is a gap.
+// (rescan_schedule.h, sweep.h). Changed objects are stored, and names are only compared, since the other end of a
+// rename may lie outside the share. A name that differs with no record to explain it is a gap.
 
 #include "backup/walk/plan.h"
 
@@ -22,8 +22,8 @@ bool missedAName(Planner& run);
 // When the run starts over.
 void giveUpShare(Planner& run);
 // For the new snapshot.
-Rota rotaAfter(const BackupState& state);
-void handOnRota(const BackupState& state, Handover& next);
+RescanSchedule rescanScheduleAfter(const BackupState& state);
+void handOnRescanSchedule(const BackupState& state, Handover& next);
 
 // Sets what is due tonight, and what of that goes by status.
 void chooseShare(Planner& run);

@@ -73,9 +73,9 @@ Cursor scanOnce(Walk& walk, TableId id, const KeyRange& range) {
   return fits ? table.scanWhole(range, Deletions::kHide) : table.scan(range);
 }
 
-// True if the run is closing. The stretch of that id then stays due.
+// True if the run is winding down. The stretch of that id then stays due.
 bool leavesUnswept(Walk& walk, ObjectId id, Step& step) {
-  if (walk.source.allows(ClosingSource::Calls::kAll)) return false;
+  if (walk.source.allows(WindDownSource::Calls::kAll)) return false;
   if (walk.state.during(kSweepBeside)) step.put(kFindingsTable, idKey(id), {});
   return true;
 }
@@ -162,8 +162,8 @@ class Sweep {
   Walk& walk_;
   const KeyRange& range_;
   Step& step_;
-  const bool by_status_ =
-      std::ranges::binary_search(walk_.state.rolling.by_status, walk_.state.rolling.rota.placeOf(keyId(range_.from)));
+  const bool by_status_ = std::ranges::binary_search(walk_.state.rolling.by_status,
+                                                     walk_.state.rolling.rescan_schedule.placeOf(keyId(range_.from)));
   std::optional<Cursor> names_;
   std::vector<Expected> batch_;
   uint64_t names_in_batch_ = 0;
@@ -285,9 +285,10 @@ void salvageChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
 
 }  // namespace
 
-KeyRange keysOf(const Rota& rota, uint32_t place) {
-  const bool is_last = place + 1 == rota.stretches.size();
-  return {idKey(rota.stretches[place].from), is_last ? Bytes() : idKey(rota.stretches[place + 1].from)};
+KeyRange keysOf(const RescanSchedule& rescan_schedule, uint32_t place) {
+  const bool is_last = place + 1 == rescan_schedule.stretches.size();
+  return {idKey(rescan_schedule.stretches[place].from),
+          is_last ? Bytes() : idKey(rescan_schedule.stretches[place + 1].from)};
 }
 
 Task makeSweepTask(const KeyRange& ids, size_t width) {

@@ -3,7 +3,8 @@
 // The rolling rescan's way through a range of ids, in the order of the catalog, which it so reads once. Each object is
 // asked for by its id, and each directory is listed for its names alone. That only finds out what differs. It stores
 // nothing, since an id says nothing of where its object is now: what differs is reviewed by its name (review.h). As
-// an errand it writes that into kFindingsTable instead (beside.h), with an empty row where a deadline has cut it short.
+// a background task it writes that into kFindingsTable instead (beside.h), with an empty row where a deadline has cut
+// it short.
 //
 // A source that cannot open ids has each directory of the range reviewed, with all its entries.
 
@@ -15,7 +16,7 @@ namespace sheaf {
 // One task lists no more, and a larger directory is left to the walk, which divides it.
 constexpr uint64_t kMostSweptNames = 65536;
 
-KeyRange keysOf(const Rota& rota, uint32_t place);
+KeyRange keysOf(const RescanSchedule& rescan_schedule, uint32_t place);
 Task makeSweepTask(const KeyRange& ids, size_t width);
 // Zero for any other task. Neighbouring ids lie on one server.
 ObjectId firstSweptId(const Task& task);

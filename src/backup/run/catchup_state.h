@@ -29,7 +29,7 @@ struct CatchUpState {
   uint32_t rule_rounds = 0;
   uint32_t claim_rounds = 0;
   uint64_t contested = UINT64_MAX;  // directories, before the last round of giving first places
-  uint32_t retakes = 0;             // of the cuts, since objects migrated after them
+  uint32_t retakes = 0;             // of the cuts, for what happened after them
   bool arrivals_stale = false;      // the catalog may have gained some since kArrivals was written
   std::vector<uint64_t> lives;      // ChangeLog::life() of each log, before the run looked at anything
   bool undone = false;              // a server may have undone changes that the run has seen
@@ -42,7 +42,8 @@ struct CatchUpState {
   Cut ahead;                 // the logs' ends in the run's first second, if it has asked
   // The run had lasted at least so long at its first cut.
   int64_t seconds_before_cut = 0;
-  std::string flaw_of_list;  // OpenFiles::flaw
+  std::string flaw_of_list;   // OpenFiles::flaw
+  bool is_cut_early = false;  // in the run's first second, so the cuts hold only if the guard has nothing to judge
 
   bool mayBeLong() const { return persistent && !traits.seeks_cheaply; }
   // Whether the log shows which files are open for writing. One that begins with the run knows no older handle.

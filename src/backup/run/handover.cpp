@@ -14,15 +14,15 @@ struct tagged::Schema<Handover> {
     visit(required(3), &Handover::log_seen);
     visit(required(4), &Handover::list_token);
     visit(required(5), &Handover::late_token);
-    visit(required(6), &Handover::look);
+    visit(required(6), &Handover::rescan_progress);
     visit(required(7), &Handover::rescan_cut_short);
     visit(required(8), &Handover::full_goes_on);
-    visit(required(9), &Handover::older_rota);
+    visit(required(9), &Handover::older_rescan_schedule);
     visit(required(10), &Handover::reread_until);
     visit(required(11), &Handover::holes_until);
     visit(required(12), &Handover::stores_again);
     visit(required(13), &Handover::writers_counted);
-    visit(required(14), &Handover::rota);
+    visit(required(14), &Handover::rescan_schedule);
     visit(required(20), &Handover::projects);
     visit(required(21), &Handover::first_round);
     visit(required(25), &Handover::lost);
@@ -49,7 +49,7 @@ constexpr uint64_t kNamesRevision = 1;
 // Up to release 0.4.0, a hole was stored on the word of seeking alone.
 constexpr uint64_t kHolesRevision = 2;
 // Up to release 0.5.0, a cut, an error or an older ledger could cost edits and names for good.
-constexpr uint64_t kDebtsRevision = 3;
+constexpr uint64_t kBacklogRevision = 3;
 
 // Snapshot::resume. Up to release 0.4.0 it held the handover, with RunFacts. Now only its first two fields are set.
 struct BackupResume {
@@ -57,7 +57,7 @@ struct BackupResume {
   Bytes rules;
   Bytes logs;
   std::optional<ByteSum> bytes;
-  std::optional<OlderRota> rota;
+  std::optional<OlderRescanSchedule> rescan_schedule;
   bool rescan_cut_short = false;
   bool full_goes_on = false;
 };
@@ -78,7 +78,7 @@ constexpr CarriedTable kCarriedTables[] = {
     {kPendingTable, &Handover::Carried::pending, CarriedTable::kAll},
     {kCarriedPlaces, &Handover::Carried::places, CarriedTable::kLog},
     {kCarriedWriters, &Handover::Carried::writers, CarriedTable::kLog},
-    {kUnlookedTable, &Handover::Carried::unlooked, CarriedTable::kAll},
+    {kUnscannedTable, &Handover::Carried::unscanned, CarriedTable::kAll},
     {kNeededTable, &Handover::Carried::needed, CarriedTable::kAll},
     {kSumsTable, &Handover::Carried::sums, CarriedTable::kAll},
     {kFailedListingsTable, &Handover::Carried::failed, CarriedTable::kLook},
@@ -87,7 +87,7 @@ constexpr CarriedTable kCarriedTables[] = {
 };
 
 // Any id may have had the oldest look. Release 0.2.0 kept none.
-Rota rotaOf(const std::optional<OlderRota>& older, const SnapshotInfo& info) {
+RescanSchedule rescanScheduleOf(const std::optional<OlderRescanSchedule>& older, const SnapshotInfo& info) {
   if (older)
     return {{{{}, older->reviews.empty() ? Time{} : older->reviews[0].time}}, older->moved, older->counted_from};
   const bool looked = info.mode == BackupMode::kFull || info.mode == BackupMode::kRescan;
@@ -104,10 +104,10 @@ Handover olderHandover(const Snapshot& snapshot) {
           .log_seen = facts.log_seen.empty() ? Cut() : decode<Cut>(facts.log_seen),
           .list_token = facts.list_token,
           .late_token = facts.late_token,
-          .look = facts.look.empty() ? Look{} : decode<Look>(facts.look),
+          .rescan_progress = facts.look.empty() ? RescanProgress{} : decode<RescanProgress>(facts.look),
           .rescan_cut_short = resume.rescan_cut_short,
           .full_goes_on = resume.full_goes_on,
-          .older_rota = resume.rota,
+          .older_rescan_schedule = resume.rescan_schedule,
           .reread_until = facts.reread_until,
 
           .stores_again = facts.stores_again,
@@ -129,16 +129,17 @@ Handover storedHandover(const Snapshot& snapshot) {
 
 Handover readHandover(const Snapshot& snapshot) {
   Handover handover = storedHandover(snapshot);
-  if (handover.rota.stretches.empty()) handover.rota = rotaOf(std::exchange(handover.older_rota, {}), snapshot.info);
+  if (handover.rescan_schedule.stretches.empty())
+    handover.rescan_schedule = rescanScheduleOf(std::exchange(handover.older_rescan_schedule, {}), snapshot.info);
   for (const CarriedTable& each : kCarriedTables) handover.tables.*each.field = tableOf(snapshot.tables, each.id);
   handover.saw_all_xattrs = snapshot.facts.trust.all_xattrs;
-  handover.may_lack_names = snapshot.facts.is_filtered || snapshot.facts.revision < kDebtsRevision;
+  handover.may_lack_names = snapshot.facts.is_filtered || snapshot.facts.revision < kBacklogRevision;
   if (snapshot.facts.revision < kNamesRevision) {
     handover.young_until = snapshot.stamp;
     // It may have claimed rights that only a part of the snapshot was read with.
     handover.saw_all_xattrs = false;
   }
-  if (snapshot.facts.revision < kDebtsRevision) handover.tables.pages = {};
+  if (snapshot.facts.revision < kBacklogRevision) handover.tables.pages = {};
   if (snapshot.facts.revision < kHolesRevision) handover.holes_until = snapshot.stamp;
   return handover;
 }
@@ -177,7 +178,7 @@ void carryTables(const Tables& tables, bool had_list, Handover& next) {
   for (const CarriedTable& each : kCarriedTables) {
     const bool serves =
         next.logs || each.serves == CarriedTable::kAll || (had_list && each.serves == CarriedTable::kLogOrList);
-    if (each.serves == CarriedTable::kLook ? next.look.open : serves)
+    if (each.serves == CarriedTable::kLook ? next.rescan_progress.open : serves)
       next.tables.*each.field = tableOf(tables, each.id);
   }
 }
@@ -187,20 +188,20 @@ void writeHandover(const Handover& handover, Snapshot& snapshot) {
   snapshot.handover.clear();
   Encoder out(snapshot.handover);
   tagged::put(out, handover);
-  snapshot.facts.revision = kDebtsRevision;
+  snapshot.facts.revision = kBacklogRevision;
   for (const CarriedTable& each : kCarriedTables) {
     if (const Table& table = handover.tables.*each.field; !table.empty()) snapshot.tables[each.id] = table;
   }
 }
 
-void oweVisit(Step& step, ObjectId id, FileType type) { step.put(kRevisitTable, idKey(id), encode(type)); }
+void leaveOutstandingVisit(Step& step, ObjectId id, FileType type) { step.put(kRevisitTable, idKey(id), encode(type)); }
 
-void oweLookup(Step& step, const BackupState& state, const Place& place) {
+void leaveOutstandingLookup(Step& step, const BackupState& state, const Place& place) {
   if (state.logged) step.put(kCarriedPlaces, placeKey(place), {});
 }
 
-void oweRescan(Step& step, ByteView path) { step.put(kLateHintsTable, hintKey(path, Hint::kBelow), {}); }
+void leaveOutstandingRescan(Step& step, ByteView path) { step.put(kLateHintsTable, hintKey(path, Hint::kBelow), {}); }
 
-void oweLook(Step& step, const Place& place) { step.put(kUnlookedTable, nameKey(place.parent, place.name), {}); }
+void requireRescan(Step& step, const Place& place) { step.put(kUnscannedTable, nameKey(place.parent, place.name), {}); }
 
 }  // namespace sheaf

@@ -9,7 +9,7 @@
 namespace sheaf {
 
 // Up to release 0.4.0 a directory's turn was a hash of its id.
-struct OlderRota {
+struct OlderRescanSchedule {
   struct Review {
     uint64_t length = 0;
     Time time;
@@ -19,7 +19,7 @@ struct OlderRota {
   std::vector<Review> reviews;  // the oldest first
   Time moved;
   Time counted_from;
-  bool operator==(const OlderRota&) const = default;
+  bool operator==(const OlderRescanSchedule&) const = default;
 };
 
 struct Handover {
@@ -37,19 +37,19 @@ struct Handover {
   // Without `logs`: the place in them at which `tables.writers` is true.
   std::optional<LogsResume> writers_counted;
 
-  // What the whole tree is owed.
-  Look look;
+  // Outstanding work that concerns the whole tree.
+  RescanProgress rescan_progress;
   bool rescan_cut_short = false;    // the run closed before it had looked at all that its base held
   bool first_round = false;         // no night has yet come to the end of the tree
   bool full_goes_on = false;        // the run was a --full one, and has left work for the next
-  uint64_t entries_in_a_night = 0;  // that the turns of a look get through; zero while all fit
-  Rota rota;
+  uint64_t entries_in_a_night = 0;  // that the turns of a rescan get through; zero while all fit
+  RescanSchedule rescan_schedule;
   std::vector<Time> exact_looks;  // as RollingState's
   bool share_was_cut = false;     // by the deadline
   KnownOpens opens;
   uint64_t capacity = 0;                   // the source's, when no part of it was last known to be missing
   std::optional<uint64_t> unlisted_above;  // a directory's record with a higher stamp may be younger than its names
-  std::optional<OlderRota> older_rota;     // readHandover() makes `rota` of it
+  std::optional<OlderRescanSchedule> older_rescan_schedule;  // readHandover() makes `rescan_schedule` of it
   // A file whose record has no higher stamp than one of these is to be read again (backup/night/reread.h).
   uint64_t reread_until = 0;
   uint64_t holes_until = 0;       // if it has holes
@@ -62,7 +62,7 @@ struct Handover {
   std::optional<Time> view_made;
   uint64_t view_since = 0;
 
-  // What single objects and names are owed. backup/run/table_ids.h describes the rows.
+  // Outstanding work on single objects and names. backup/run/table_ids.h describes the rows.
   struct Carried {
     Table revisit;
     Table unseen;
@@ -70,7 +70,7 @@ struct Handover {
     Table pending;
     Table places;
     Table writers;
-    Table unlooked;
+    Table unscanned;
     Table needed;
     Table sums;
     Table failed;
@@ -101,15 +101,15 @@ void addToSavedBytes(Snapshot& snapshot, ByteSum more);
 void carryTables(const Tables& tables, bool had_list, Handover& next);
 void writeHandover(const Handover& handover, Snapshot& snapshot);
 
-// Debts that a task leaves to the next night.
+// Backlog that a task leaves to the next night.
 
 // It captures the object again, whatever its log or list says.
-void oweVisit(Step& step, ObjectId id, FileType type);
+void leaveOutstandingVisit(Step& step, ObjectId id, FileType type);
 // It looks the name up again, whatever its log says. A night without a log goes by the notes, or lists everything.
-void oweLookup(Step& step, const BackupState& state, const Place& place);
+void leaveOutstandingLookup(Step& step, const BackupState& state, const Place& place);
 // It rescans all below that path, whatever its list says.
-void oweRescan(Step& step, ByteView path);
+void leaveOutstandingRescan(Step& step, ByteView path);
 // Its look comes to that entry, or with an empty name to all below the directory.
-void oweLook(Step& step, const Place& place);
+void requireRescan(Step& step, const Place& place);
 
 }  // namespace sheaf

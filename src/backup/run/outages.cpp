@@ -1,6 +1,7 @@
 #include "backup/run/outages.h"
 
 #include "base/blocking.h"
+#include "base/retry.h"
 
 namespace sheaf {
 namespace {
@@ -29,6 +30,7 @@ struct Outages::Apart {
   std::shared_ptr<BlockingCalls> blocking = std::make_shared<BlockingCalls>();
   Instant began = now();
   std::optional<Instant> ended;
+  bool was_silent = false;
   bool is_left = false;
   std::exception_ptr failure;
   Signal done;
@@ -49,6 +51,7 @@ std::shared_ptr<Outages::Apart> Outages::start(std::function<void()> body) {
     try {
       BlockingCalls::watch(call->blocking);
       body();
+      if (call->was_silent) clock_->noteAnswer();
     } catch (const std::exception&) {
       call->failure = std::current_exception();
     }
@@ -77,8 +80,7 @@ Duration Outages::patienceOf(const OutageClock& clock, Duration first) {
 
 Duration Outages::leastHang(Wait wait) const {
   if (wait != Wait::kBriefly && !hasLostPatience())
-    return hasDeadline() && clock_->summary().others_may_reach ? std::min(patience(), kHangBeforeOthersTry)
-                                                               : patience();
+    return clock_->summary().others_may_reach ? std::min(patience(), kHangBeforeOthersTry) : patience();
   if (wait != Wait::kBriefly && !hasDeadline()) return kLeastHangAtLeisure;
   return lost_patience_ || hasLostPatience() ? kLeastHangAmongOthers : kLeastHang;
 }
@@ -102,12 +104,14 @@ bool Outages::runApart(Wait wait, std::function<void()> body) {
     noteAnswers();
     // A soft mount ends each call before the patience does, and a walker is replaced long before an hour is over.
     const bool is_among_first = hasDeadline() && !clock_->summary().has_many_witnesses;
-    if (!expects_recalls_ && hangs(is_among_first ? kHangBeforeOthersTry : kLeastHangAtLeisure))
+    if (!expects_recalls_ && hangs(is_among_first ? kHangBeforeOthersTry : kLeastHangAtLeisure)) {
       clock_->note(call->blocking->present());
+      call->was_silent = true;
+    }
     const Duration least = leastHang(wait);
     if (!hangs(least)) continue;
     call->blocking->leaveBehind();
-    call->is_left = true;
+    call->was_silent = call->is_left = true;
     ++left_behind_;
     if (wait == Wait::kBriefly || hasLostPatience()) return false;
     clock_->note(least);
@@ -117,6 +121,17 @@ bool Outages::runApart(Wait wait, std::function<void()> body) {
   if (call->failure) std::rethrow_exception(call->failure);
   noteAnswers();
   return true;
+}
+
+void Outages::probeUntilAnswered(std::function<void()> body) {
+  if (server_probe_.size() > 0) return;
+  server_probe_.spawn([this, body = std::move(body)] {
+    const auto blocking = std::make_shared<BlockingCalls>();
+    blocking->leaveBehind();
+    BlockingCalls::watch(blocking);
+    persist(body);
+    clock_->noteAnswer();
+  });
 }
 
 // Callers share a probe. While one hangs, no other is made.

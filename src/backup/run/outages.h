@@ -54,6 +54,12 @@ class Outages {
       } catch (const Error& error) {
         if (error.fault() != Fault::kUnavailable || !restAnswers()) throw;
         if (givesUp(wait)) return false;
+        if (wait == Wait::kElsewhere && clock_->summary().others_may_reach) {
+          probeUntilAnswered([=, ... copies = keep(arguments)] {
+            Result unused;
+            body(unused, copies...);
+          });
+        }
         if (wait == Wait::kElsewhere || !hasDeadline()) throw;
       }
       sleepFor(kPause);
@@ -79,6 +85,8 @@ class Outages {
   struct Apart;
   std::shared_ptr<Apart> start(std::function<void()> body);
   bool runApart(Wait wait, std::function<void()> body);
+  // For a call whose task may go to another machine, since this one must still learn when the server is back.
+  void probeUntilAnswered(std::function<void()> body);
   static Duration patienceOf(const OutageClock& clock, Duration first);
   Duration patience() const { return patienceOf(*clock_, first_patience_); }
   bool hasDeadline() const { return patience() < kPatienceWithoutDeadline; }
@@ -98,6 +106,7 @@ class Outages {
   size_t left_behind_ = 0;
   std::shared_ptr<Apart> probe_;
   Group calls_;
+  Group server_probe_;
 };
 
 }  // namespace sheaf

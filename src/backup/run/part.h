@@ -14,7 +14,7 @@ using BackupRow = StageRow<Planner>;
 using BackupRows = std::vector<BackupRow>;
 
 // What a stage's tasks leave for later stages. Each list has the one above it, and more (backup/chores.cpp).
-struct Chores {
+struct FollowUps {
   std::span<const BackupRow> rounds;
   std::span<const BackupRow> reading;  // nothing is dropped yet: what has no name may still get one
   std::span<const BackupRow> reading_and_tidying;

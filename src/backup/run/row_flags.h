@@ -26,7 +26,7 @@ enum RowFlag : uint32_t {
   kHintedNames = 1U << 13U,    // looks up the names of a list of changes
   kFailedHints = 1U << 14U,    // follows the paths of a list that led to errors
   kKeepingLost = 1U << 15U,    // writes `~lost`
-  kSweepBeside = 1U << 16U,    // the rolling rescan's errands
+  kSweepBeside = 1U << 16U,    // the rolling rescan's background tasks
 };
 
 }  // namespace sheaf

@@ -3,14 +3,14 @@
 // What a backup run keeps in its stages. Other folders see it through backup/result.h.
 
 #include "backup/run/catchup_state.h"
-#include "backup/run/closing_state.h"
 #include "backup/run/list_state.h"
 #include "backup/run/lost_night.h"
 #include "backup/run/parameters.h"
 #include "backup/run/relist_state.h"
-#include "backup/run/rota.h"
+#include "backup/run/rescan_schedule.h"
 #include "backup/run/row_flags.h"
 #include "backup/run/walk_state.h"
+#include "backup/run/wind_down_state.h"
 #include "base/codec.h"
 #include "catalog/byte_sum.h"
 #include "engine/stage_table.h"
@@ -43,7 +43,7 @@ struct BackupState {
   WritersState writers;
   ListState list;
   RelistState relist;
-  ClosingState closing;
+  WindDownState wind_down;
   RollingState rolling;
   RereadState reread;
   uint32_t audits = 0;
@@ -62,7 +62,7 @@ struct BackupState {
   // Whether it may have copied records into the store, and cleared them.
   bool copiesLogs() const { return mode != BackupMode::kLog || catch_up.mayBeLong(); }
   // Whether things may have moved that the run has no record of.
-  bool missesRecords() const { return closing.lost_log || lacksALog(); }
+  bool missesRecords() const { return wind_down.lost_log || lacksALog(); }
   // Whether the night before is lost or given up. What that had met and mended is not known, so all is stored again.
   bool stepsBack() const { return result.stepped_back_at > 0 && result.stepped_back_at == result.sequence; }
   // Whether the catalog may have rows that this walk has not written.
@@ -74,12 +74,13 @@ struct BackupState {
 // Compiled once, since it costs each source that has it two seconds.
 extern template BackupState decode<BackupState>(ByteView bytes);
 
-// Whether the walk writes down what it has left (backup/night/look.h).
+// Whether the walk writes down what it has left (backup/night/long_rescan.h).
 inline bool keepsPlace(const BackupState& state) {
   const bool walks = state.mode == BackupMode::kFull || state.mode == BackupMode::kRescan;
-  const bool log_keeps_it = state.logged && state.catch_up.persistent && state.closing.look.gaps < kMostGaps;
+  const bool log_keeps_it =
+      state.logged && state.catch_up.persistent && state.wind_down.rescan_progress.gaps < kMostGaps;
   // What a run on a new filesystem has not come to is the old one's, which the next must look at from the root.
-  return walks && state.closing.has_deadline && (state.walksOverRows() || !state.former) && !log_keeps_it;
+  return walks && state.wind_down.has_deadline && (state.walksOverRows() || !state.former) && !log_keeps_it;
 }
 
 }  // namespace sheaf

@@ -4,7 +4,7 @@ namespace sheaf {
 
 void putUnlisted(Step& step, ObjectId id, int error) {
   step.put(kObjectsTable, listedKey(id, UINT64_MAX, UINT64_MAX), {});
-  oweVisit(step, id, FileType::kDirectory);
+  leaveOutstandingVisit(step, id, FileType::kDirectory);
   step.put(kUnlistedTable, idKey(id), {});
   putNote(step, {.reason = Note::kUnlisted, .id = id, .error = error});
   if (error != kPostponed.error) step.put(kFailedListingsTable, idKey(id), encode(error));
@@ -20,7 +20,7 @@ void giveUpContents(Step& step, ObjectId id, const ObjectRecord& record) {
   step.put(kObjectsTable, recordKey(id),
            encodeRecord({.attributes = record.attributes, .data = ObjectRecord::kMissing}));
   putNote(step, {.reason = Note::kUnreadable, .id = id, .error = Note::kDamagedCopyErrno});
-  oweVisit(step, id, record.attributes.type);
+  leaveOutstandingVisit(step, id, record.attributes.type);
 }
 
 void putLookupFailed(Step& step, const Place& place, int error) {

@@ -21,17 +21,17 @@ std::optional<Arrival> arrivalOf(TableReader& arrivals, ObjectId id);
 // By kArrivals: its type, if it took a name before the second cut and the catalog had it.
 std::optional<FileType> arrivedKnown(TableReader& arrivals, ObjectId id);
 
-// What the source answers once the run is closing (backup/run/closing_source.h).
+// What the source answers once the run is winding down (backup/run/wind_down_source.h).
 constexpr Outcome kPostponed{Outcome::kFailed, Note::kPostponedErrno};
 inline bool isPostponed(Outcome outcome) { return outcome.error == kPostponed.error; }
 
-// Listings and lookups that a run has closed before.
+// Listings and lookups that a run has not reached by its wind-down.
 constexpr std::string_view kPendingNamesCounter = "pending_names";
 // And those that have failed.
 constexpr std::string_view kFailedNamesCounter = "failed_names";
 
 void putLookupFailed(Step& step, const Place& place, int error);
-// For work that a run has closed before, and that could concern any object.
+// For work that a run has not reached by its wind-down, and that could concern any object.
 void leaveTreePending(ObjectId root, Step& step);
 constexpr std::string_view kTreePendingCounter = "tree_pending";
 // Why the object's record is old or missing.
@@ -49,7 +49,7 @@ inline void keepUnseenEntries(ObjectId id, Step& step) { step.put(kUnlistedTable
 // The same, and lists it: a mount or a lock hides them.
 void hideEntries(ObjectId directory, Outcome outcome, Step& step);
 
-// Lists a name that could not be looked up, and owes it a lookup. Its old row stays, since an error is no
+// Lists a name that could not be looked up, and leaves its lookup outstanding. Its old row stays, since an error is no
 // deletion, unless that object turns up elsewhere.
 void failLookup(Step& step, const BackupState& state, const Place& place, const std::optional<NameRow>& old,
                 Outcome outcome);

@@ -23,11 +23,11 @@ struct Node {
   bool filled = false;         // under kAddNew: it has gained entries lately
   ObjectId former;             // also of a file: what had its path in the last snapshot, if that has another id
   Urgency urgency;             // of files too
-  // Which of a directory's entries a rescan takes (backup/night/look.h).
+  // Which of a directory's entries a rescan takes (backup/night/long_rescan.h).
   enum Takes : uint8_t {
     kAll,
-    kUnlooked,  // those that the last night closed before
-    kOwed,      // those that are new, or still unread
+    kUnscanned,    // those that the last night closed before
+    kOutstanding,  // those that are new, or still unread
   };
   Takes takes = kAll;
 };

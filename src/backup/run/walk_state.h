@@ -16,7 +16,7 @@ struct FormerSnapshot {
 
 // See backup/night/reread.h.
 struct RereadState {
-  uint64_t until = 0;          // RunFacts::reread_until; 0 if nothing is owed
+  uint64_t until = 0;          // RunFacts::reread_until; 0 if nothing is outstanding
   bool stores = false;         // RunFacts::stores_again
   bool in_walk = false;        // the walk reads each file as it meets it
   std::optional<Time> ends;    // in a run that has no deadline, and need not finish

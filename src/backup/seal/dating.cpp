@@ -47,7 +47,7 @@ Time provedTimeOfView(Planner& run) {
 }  // namespace
 
 bool readsViewOfUnknownAge(Planner& run) {
-  return isOfUnknownAge(run.context.parameters.view, run.state.closing.source);
+  return isOfUnknownAge(run.context.parameters.view, run.state.wind_down.source);
 }
 
 void planDatingView(Planner& run) {
@@ -56,12 +56,13 @@ void planDatingView(Planner& run) {
 }
 
 void endDatingView(Planner& run) {
-  if (ClosingState& closing = run.state.closing; readsViewOfUnknownAge(run)) {
-    closing.source.made = provedTimeOfView(run);
-    if (!closing.goes_on) closing.look.date = run.context.parameters.date.value_or(*closing.source.made);
-    if (closing.goes_on && !run.context.parameters.date && *closing.source.made < closing.look.date) {
-      closing.look.date = *closing.source.made;
-      closing.look.disturbed = true;
+  if (WindDownState& wind_down = run.state.wind_down; readsViewOfUnknownAge(run)) {
+    wind_down.source.made = provedTimeOfView(run);
+    if (!wind_down.goes_on)
+      wind_down.rescan_progress.date = run.context.parameters.date.value_or(*wind_down.source.made);
+    if (wind_down.goes_on && !run.context.parameters.date && *wind_down.source.made < wind_down.rescan_progress.date) {
+      wind_down.rescan_progress.date = *wind_down.source.made;
+      wind_down.rescan_progress.disturbed = true;
     }
     run.stage.tables.erase(kViewTimesTable);
   }
@@ -72,7 +73,7 @@ void addDatingTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kDateV
 
 std::optional<Time> timeOfContents(const BackupParameters& parameters, const BackupState& state) {
   if (parameters.date) return parameters.date;
-  std::optional<Time> time = state.closing.source.made;
+  std::optional<Time> time = state.wind_down.source.made;
   // A write through a handle that the log does not know may have come just after the walk had read its file.
   if (!time && state.logged) time = state.catch_up.knowsHandles() ? state.catch_up_began : state.walk_began;
   // Or through one that was opened just after the servers were asked.

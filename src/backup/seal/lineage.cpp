@@ -9,7 +9,7 @@ namespace {
 
 std::string labelAfter(Planner& run) {
   const BackupParameters& parameters = run.context.parameters;
-  const SourceInfo& source = run.state.closing.source;
+  const SourceInfo& source = run.state.wind_down.source;
   const Snapshot last = lastSnapshot(run);
   // Where nothing tells two filesystems apart, the operator's word does, unless it is given every night.
   if (source.identity_is_weak && source.birth.empty() && run.state.result.sequence > 1) {

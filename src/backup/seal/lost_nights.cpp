@@ -27,8 +27,8 @@ bool endsClearRescan(const Planner& run) {
 LostWait waitAfter(const Planner& run, LostWait wait, Time now) {
   // The clock has been set back.
   std::erase_if(wait.rescans, [&](Time began) { return began > now; });
-  const ClosingState& closing = run.state.closing;
-  if (endsClearRescan(run)) wait.rescans.push_back(closing.goes_on ? closing.look.date : now);
+  const WindDownState& wind_down = run.state.wind_down;
+  if (endsClearRescan(run)) wait.rescans.push_back(wind_down.goes_on ? wind_down.rescan_progress.date : now);
   if (wait.rescans.size() > kRescansToGiveUp) wait.rescans.erase(wait.rescans.begin());
   return wait;
 }

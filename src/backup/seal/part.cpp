@@ -1,8 +1,8 @@
 #include "backup/seal/part.h"
 
 #include "backup/keep/lost.h"
-#include "backup/night/closing.h"
 #include "backup/night/turns.h"
+#include "backup/night/wind_down.h"
 #include "backup/projects/rows.h"
 #include "backup/seal/blind_places.h"
 #include "backup/seal/damage.h"
@@ -17,7 +17,7 @@
 namespace sheaf {
 namespace {
 
-bool hasTimeToFold(Planner& run) { return run.state.base && !isClosing(run); }
+bool hasTimeToFold(Planner& run) { return run.state.base && !isWindingDown(run); }
 
 }  // namespace
 
@@ -32,10 +32,10 @@ BackupRows findingDamage() {
   };
 }
 
-BackupRows storingDamagedAgain(const Chores& chores) {
+BackupRows storingDamagedAgain(const FollowUps& follow_ups) {
   return {
     {.id = "walk/damaged", .shown = "walk", .flags = kDamagedWalk, .due = fromLog, .consults = walkReads(),
-     .writes = walkWrites(), .plan = planStoreAgain, .chores = chores.reading, .finish = endTurns,
+     .writes = walkWrites(), .plan = planStoreAgain, .follow_ups = follow_ups.reading, .finish = endTurns,
      .jumps = {{walkWasCutShort, "open/after a gap"}, {fromLog, "walk/mend"}}},
   };
 }
@@ -47,12 +47,12 @@ BackupRows datingView() {
   };
 }
 
-BackupRows auditing(const Chores& chores) {
+BackupRows auditing(const FollowUps& follow_ups) {
   return {
     {.id = "seal/new damage", .shown = "seal", .due = hasBase, .consults = {kCatalog},
      .writes = {kCatalog, kDamagedTable, kNotesTable}, .plan = planListingNewDamage},
     {.id = "seal/merge", .shown = "seal", .plan = mergeForSnapshot, .repeats = true},
-    {.id = "seal/audit", .shown = "seal", .reads = {kStirsTable, kStillTable},
+    {.id = "seal/audit", .shown = "seal", .reads = {kChangeSignsTable, kStillTable},
      .consults = {kCatalog, kBaseNamesTable, kBaseObjectsTable, kLossesTable, kUnlistedTable, kUnseenTable,
          kVisitsTable}, .drains = {kNotesTable},
      .writes = {kBlindTable, kContestedTable, kDamagedTable, kDefectsTable, kNotesTable, kOrphanTable, kPackUsesTable,
@@ -60,11 +60,11 @@ BackupRows auditing(const Chores& chores) {
      .jumps = {{sealFailed, "open/after the seal"}, {needsRepair, "seal/repair"}, {nullptr, "seal/unseen"}}},
     {.id = "seal/repair", .shown = "seal", .consults = {kCatalog},
      .writes = {kCatalog, kContestedTable, kNotesTable, kOrphanTable}, .plan = planRepair,
-     .chores = chores.reading_and_tidying,
+     .follow_ups = follow_ups.reading_and_tidying,
      .jumps = {{has<kContestedTable>, "relist/settle"}, {nullptr, "seal/unproved"}}},
     {.id = "seal/unseen", .shown = "seal", .due = claimsAllIsSeen, .consults = walkReads(), .writes = walkWrites(),
      .plan = planTakingPassed, .jumps = {{foundUnseen, "seal/merge"}}},
-    {.id = "seal/sums", .shown = "seal", .due = hasManyPostings, .reads = {kNewSumsTable}, .consults = {kParentsInput},
+    {.id = "seal/sums", .shown = "seal", .due = hasManyPostings, .consults = {inputOf(kNewSumsTable), kParentsInput},
      .drains = {kPostingsTable}, .writes = {kNewSumsTable, kPostingsTable}, .plan = planSumsAndCycleCheck,
      .repeats = true},
     {.id = "seal/reach", .shown = "seal", .consults = {kParentsInput}, .plan = planCycleCheck, .repeats = true,
@@ -77,8 +77,8 @@ BackupRows auditing(const Chores& chores) {
 BackupRows checkingPacks() {
   return {
     {.id = "seal/packs", .shown = "seal", .reads = {kNewSumsTable, kTopSumsTable},
-     .consults = {kCatalog, inputOf(kNewSumsTable), kLastUnlookedTable, kNeededTable, kNotesTable, kPinnedProjectsTable,
-         kStirsTable}, .drains = {kPackUsesTable, kPostingsTable},
+     .consults = {kCatalog, inputOf(kNewSumsTable), kLastUnscannedTable, kNeededTable, kNotesTable, kPinnedProjectsTable,
+         kChangeSignsTable}, .drains = {kPackUsesTable, kPostingsTable},
      .writes = {kGoneTable, kNeededTable, kNewSumsTable, kProjectCountsTable, kProjectsTable},
      .plan = planPacksAndProjects},
     {.id = "seal/older uses", .shown = "seal", .due = mustFindOlderPacks, .reads = {kGoneTable}, .consults = {kCatalog},
@@ -91,7 +91,8 @@ BackupRows checkingPacks() {
      .finish = endFindingLostFiles, .jumps = {{sealFailed, "open/after the seal"}, {nullptr, "seal/merge"}}},
     {.id = "seal/keep lost", .shown = "seal", .flags = kKeepingLost, .due = mayHaveMissedMoves,
      .reads = {kDeletedTable}, .consults = {kCatalog, kDamagedTable, kDenyingMountsTable, kFormerObjectsTable},
-     .writes = {kLostNamesTable, kLostObjectsTable, kLostOriginalsTable, kNeededTable}, .plan = planKeepingLost},
+     .writes = {kBlindTable, kLostNamesTable, kLostObjectsTable, kLostOriginalsTable, kNeededTable},
+     .plan = planKeepingLost},
     {.id = "seal/merge lost", .shown = "seal", .plan = mergeLost, .repeats = true},
     {.id = "seal/fold", .shown = "seal", .due = hasTimeToFold, .plan = foldCatalog},
     {.id = "seal/lists", .shown = "seal", .plan = listFolded, .repeats = true},

@@ -8,9 +8,9 @@ namespace sheaf {
 
 // Which files of the base have lost their contents.
 BackupRows findingDamage();
-BackupRows storingDamagedAgain(const Chores& chores);
+BackupRows storingDamagedAgain(const FollowUps& follow_ups);
 BackupRows datingView();
-BackupRows auditing(const Chores& chores);
+BackupRows auditing(const FollowUps& follow_ups);
 // Also writes `~lost`, and brings the tables into their stored shape.
 BackupRows checkingPacks();
 BackupRows publishing();

@@ -78,9 +78,9 @@ void endFindingLostFiles(Planner& run) {
 
 bool hasLostSegment(Repository& repository, const Tables& tables, const std::string& run) {
   Roll roll(repository.store());
-  const auto look = [&] { requireOwnObjects(repository.sealer(), roll, allEntries(tables), run); };
+  const auto rescan_progress = [&] { requireOwnObjects(repository.sealer(), roll, allEntries(tables), run); };
   bool found = false;
-  return !tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, look); }) || !found;
+  return !tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, rescan_progress); }) || !found;
 }
 
 PackChecker::PackChecker(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog,

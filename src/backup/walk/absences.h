@@ -1,11 +1,12 @@
 #pragma once
 
 // A filesystem can leave names out with no error, as ext4 does with a bad block of a directory, and GlusterFS with a
-// server that is down. So a listing alone does not show that a saved name is gone (journal/bugs/listings-cut-short.md).
+// server that is down. So a listing alone does not show that a saved name is gone
+// (journal/bugs/short-nights/listings-cut-short.md).
 //
 // A saved name cannot leave a directory whose ctime has not advanced. A mount that says so *denies* names, and none of
 // its absences counts that night: backup/keep/last_entries.h gives back what the run has dropped there
-// (journal/bugs/names-behind-a-dead-server.md).
+// (journal/bugs/engine/names-behind-a-dead-server.md).
 
 #include "backup/walk/walk.h"
 

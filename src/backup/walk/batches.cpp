@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "backup/walk/backlog.h"
 #include "backup/walk/by_place.h"
-#include "backup/walk/debts.h"
 #include "backup/walk/entries.h"
-#include "backup/walk/look_entries.h"
+#include "backup/walk/rescan_entries.h"
 #include "backup/walk/sightings.h"
 #include "backup/walk/write.h"
 
@@ -122,6 +122,15 @@ void takeBatch(Walk& walk, Directory::Runs runs, BatchTask& batch, EntryTaker& t
   entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(next));
 }
 
+// Each may lie on another server, and a task that waits for one would hold back all that lies below the others.
+void spawnSubdirectories(Walk& walk, BatchTask& batch, Step& step) {
+  std::erase_if(batch.entries, [&](const Entry& entry) {
+    if (entry.listed.type != FileType::kDirectory) return false;
+    spawnBatch(walk, {batch.directory, {entry}}, step);
+    return true;
+  });
+}
+
 // Its directory could not be opened.
 void failBatch(Walk& walk, const BatchTask& batch, Outcome outcome, Step& step) {
   if (isCutReview(batch.directory.policy, outcome)) return;
@@ -190,6 +199,8 @@ void takeEntries(Walk& walk, Directory& directory, BatchTask batch, Step& step) 
     entries.erase(cut, entries.end());
     batch.to = batch.from;
   }
+  if (walk.has_stalled_server && entries.size() > 1) spawnSubdirectories(walk, batch, step);
+  if (entries.empty()) return finishBatch(batch, step);
   EntryTaker taker(walk, directory, batch.directory, step);
   takeBatch(walk, directory.runs(), batch, taker);
   taker.finish();

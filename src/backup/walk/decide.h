@@ -98,7 +98,7 @@ ObjectAction decideObject(const FileTask& file, Outcome outcome, const Capture& 
 bool hasSameContents(const Capture& capture, const std::optional<Previous>& previous);
 // Whether the failure that `file.tries` has just counted leaves another try.
 bool mayRetry(const FileTask& file, Outcome outcome);
-// The rolling rescan owes nothing where a run has closed before it: its review stays due.
+// The rolling rescan leaves no backlog where a run has wound down before it: its review stays due.
 bool isCutReview(const Policy& policy, Outcome outcome);
 // How a directory that was met under `policy` is listed, if at all. `previous->listed` must be right.
 std::optional<Policy> policyBelow(const Policy& policy, const std::optional<Previous>& previous);

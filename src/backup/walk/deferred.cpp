@@ -32,7 +32,28 @@ void defer(ObjectId id, Deferred kind, uint64_t attempt, const Value& value, Ste
   step.put(kDeferredTable, key, encode(value));
 }
 
-void takeUpObject(Walk& walk, Cursor& rows, Step& step) {
+// The files that were deferred with their records, and have got other records since.
+std::set<ObjectId> findRewritten(Walk& walk, TableReader& deferred, const KeyRange& range) {
+  std::vector<Bytes> keys;
+  uint64_t first_stamp = UINT64_MAX;
+  for (Cursor rows = deferred.scan(range); rows.row(); rows.next()) {
+    const Row& row = *rows.row();
+    if (static_cast<Deferred>(row.key[kIdBytes]) != Deferred::kFile || !decode<FileTask>(row.value).known) continue;
+    keys.push_back(recordKey(keyId(row.key)));
+    first_stamp = std::min(first_stamp, row.stamp);
+  }
+  std::set<ObjectId> rewritten;
+  if (keys.empty()) return rewritten;
+  TableReader recent(walk.cache, newerThan(tableOf(walk.tables, kObjectsTable), first_stamp - 1));
+  Cursor rows = recent.scanKeys(keys, Deletions::kShow);
+  for (const Bytes& key : keys) {
+    rows.seek(key);
+    if (rows.row() && rows.row()->key == key && rows.row()->stamp >= first_stamp) rewritten.insert(keyId(key));
+  }
+  return rewritten;
+}
+
+void takeUpObject(Walk& walk, Cursor& rows, const std::set<ObjectId>& rewritten, Step& step) {
   const ObjectId id = keyId(rows.row()->key);
   DeferredFile open;
   while (rows.row() && keyId(rows.row()->key) == id) {
@@ -47,6 +68,7 @@ void takeUpObject(Walk& walk, Cursor& rows, Step& step) {
     }
     if (kind == Deferred::kFile) {
       open.file = decode<FileTask>(value);
+      if (rewritten.contains(id)) open.file->known.reset();
     } else if (kind == Deferred::kAttempt) {
       open.attempts[key.fixed64()] = decode<Attempt>(value);
     } else if (kind == Deferred::kSpoiled) {
@@ -122,8 +144,9 @@ void runDeferred(Walk& walk, const KeyRange& range, Step& step) {
   const Partitioning how = partitioning(shareOf(walk.source.info().width, 8));
   if (spawnPartitions(table, range, how, step)) return;
   const auto spawn = [&](const KeyRange& rest) { step.spawn(makeTask(BackupTask::kDeferred, rest, how.weight)); };
-  for (Cursor rows = table.scan(takeSomeBytes(table, range, kIdBytes, spawn)); rows.row();)
-    takeUpObject(walk, rows, step);
+  const KeyRange some = takeSomeBytes(table, range, kIdBytes, spawn);
+  const std::set<ObjectId> rewritten = findRewritten(walk, table, some);
+  for (Cursor rows = table.scan(some); rows.row();) takeUpObject(walk, rows, rewritten, step);
 }
 
 }  // namespace sheaf

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "backup/walk/by_place.h"
-#include "backup/walk/look_entries.h"
 #include "backup/walk/observe.h"
 #include "backup/walk/postpone.h"
+#include "backup/walk/rescan_entries.h"
 #include "backup/walk/write.h"
 
 namespace sheaf {
@@ -42,7 +42,7 @@ void runFile(Walk& walk, FileTask file, Step& step) {
   Outcome outcome = captureById(walk, handle, file.type, request, capture);
   if (capture.handle.id && capture.handle.id != handle.id) outcome = {Outcome::kAbsent};
   if (outcome.gone()) return skipObject(walk, file, outcome, {}, step);
-  if (is_sought) oweWayTo(walk, handle.id, capture, step);
+  if (is_sought) leaveOutstandingWayTo(walk, handle.id, capture, step);
   const uint64_t size = capture.attributes.size;
   const bool withheld = !capture.contents && size > 0 && size <= limit && (file.alone || capture.attributes.links <= 1);
   // A source that keeps withholding contents, as for a version that hides a new size, must not loop.

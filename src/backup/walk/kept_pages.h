@@ -14,7 +14,7 @@ struct KeptPage {
   Cookies cookies;
 };
 
-// The run has closed before the task's page at `cookie`.
+// The run has not reached by its wind-down the task's page at `cookie`.
 void keepPagesFromNowOn(const ListTask& task, uint64_t cookie, Step& step);
 // Gives ListTask::kept_under for a listing that begins. Drops the pages that no longer hold.
 Bytes checkKeptPages(Walk& walk, const ListTask& task, Directory& directory, Step& step);

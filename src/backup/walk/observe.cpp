@@ -133,7 +133,7 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
   Capture& capture = facts.capture;
   CaptureRequest request = requestFor(walk, facts.previous, kInlineFileBytes);
   if (!request.known_id) request.known_id = savedAt(walk, parent, entry);
-  request.known_mounts = &walk.state.closing.source.mounts;
+  request.known_mounts = &walk.state.wind_down.source.mounts;
   const Outcome outcome = captureEntry(directory, request, prefetched, facts);
   facts.newly_covers = capture.newly_covers;
   if (capture.lost_mount) return weighLostMount(walk, directory, parent, request.known_id, outcome, facts);
@@ -251,7 +251,7 @@ KnownFile knownFile(const Facts& facts) {
 std::optional<CaptureRequest> requestForNew(Walk& walk, const Node& parent) {
   if (walk.crosses_mounts && parent.former) return {};
   CaptureRequest request = requestFor(walk, std::nullopt, kInlineFileBytes);
-  request.known_mounts = &walk.state.closing.source.mounts;
+  request.known_mounts = &walk.state.wind_down.source.mounts;
   return request;
 }
 

@@ -7,7 +7,7 @@
 namespace sheaf {
 
 // A row of kNewDirectoriesTable or kOwedTable. Those of the last snapshot's kPendingTable are such rows too.
-struct Owed {
+struct Outstanding {
   int64_t since = 0;
   std::optional<ListTask> listing;  // as tonight's walk has met it
 };
@@ -24,7 +24,7 @@ bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step
 bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, bool outdated, Step& step);
 bool waitsForTurn(const ObjectRecord& record);
 // For after the look. Without `listing`, it is a directory or a file that an earlier night has left.
-void oweListing(ObjectId id, const std::optional<ListTask>& listing, Step& step);
+void leaveOutstandingListing(ObjectId id, const std::optional<ListTask>& listing, Step& step);
 Urgency urgencyBelow(const Walk& walk, const Node& parent, ByteView name);
 
 // Grows with each file whose rereading (backup/night/reread.h) is left for a later night.

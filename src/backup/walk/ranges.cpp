@@ -112,7 +112,7 @@ bool isStored(Walk& walk, const ContentRef& content, bool damaged) {
 
 // Only the gaps between the rows are read, since a row that is a hole may have any length.
 void goOn(Walk& walk, const RangeTask& task, Step& step) {
-  if (!walk.source.allows(ClosingSource::Calls::kAll)) return spoilAttempt(task.chunks, kPostponed, step);
+  if (!walk.source.allows(WindDownSource::Calls::kAll)) return spoilAttempt(task.chunks, kPostponed, step);
   const bool damaged =
       walk.isDamaged(task.chunks.id) && walk.table(kDamagedTable).get(idKey(task.chunks.id)) != kBeingMended;
   std::vector<std::pair<uint64_t, Chunk>> rows;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "backup/walk/absences.h"
-#include "backup/walk/look_entries.h"
+#include "backup/walk/rescan_entries.h"
 #include "backup/walk/write.h"
 #include "engine/partition.h"
 
@@ -77,7 +77,7 @@ bool spawnNameRanges(Walk& walk, TableReader& table, AnyKind kind, const NamesTa
 
 void runCompare(Walk& walk, const NamesTask& task, Step& step) {
   // Its listing may have been cut short.
-  if (task.directory.policy.only_compare && !walk.source.allows(ClosingSource::Calls::kAll)) return;
+  if (task.directory.policy.only_compare && !walk.source.allows(WindDownSource::Calls::kAll)) return;
   if (spawnNameRanges(walk, walk.table(inputOf(kSeenTable)), BackupTask::kCompare, task, kCompareEntries, step)) return;
   const Budget::Lease memory = walk.large_listings.take();
   std::vector<DirectoryEntry> listed;

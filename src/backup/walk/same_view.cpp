@@ -5,7 +5,7 @@ namespace {
 
 // A time in whole seconds may be that of two views.
 std::optional<Time> nameOfView(const BackupContext& context, const BackupState& state) {
-  const SourceInfo& source = state.closing.source;
+  const SourceInfo& source = state.wind_down.source;
   const bool is_exact =
       source.made && source.made->nanoseconds != 0 && !isOfUnknownAge(context.parameters.view, source);
   return is_exact && (source.trust.frozen() || source.root_is_frozen) ? source.made : std::nullopt;

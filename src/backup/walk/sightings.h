@@ -41,12 +41,12 @@ enum class Unrest : char {
 
 // What follows the id in a key of kLossesTable.
 enum class LossRow : char {
-  kOwedListing,  // the directory left its path, or the run closed in a pass, before it had been listed whole
-  kOwedFile,     // the file left its path before it was read
-  kLost,         // then the pass in which the directory left its path
-  kParent,       // -> the directory whose last listing showed this one; empty once a listing has lacked it
-  kUncaught,     // after the id {0, number} -> Uncaught
-  kMissedName,   // then the key of a name whose path no longer led to the file when a later night of a look asked
+  kOutstandingListing,  // the directory left its path, or the run closed in a pass, before it had been listed whole
+  kOutstandingFile,     // the file left its path before it was read
+  kLost,                // then the pass in which the directory left its path
+  kParent,              // -> the directory whose last listing showed this one; empty once a listing has lacked it
+  kUncaught,            // after the id {0, number} -> Uncaught
+  kMissedName,  // then the key of a name whose path no longer led to the file when a later night of a look asked
 };
 
 // A subdirectory that listing after listing showed, and that was never there when it was looked up.
@@ -80,10 +80,10 @@ void spawnRevisit(Walk& walk, const DirectoryVisit& met, Step& step);
 // The directory is not where its handle says, so some of its entries have not been taken.
 void loseListing(Walk& walk, const Node& directory, Outcome outcome, Step& step);
 // Some of its entries could not be taken. If that is because the run has closed in a pass's first listing of it, the
-// walk may have dropped those that the last snapshot had, so the listing is owed like a lost one.
-void oweListingIfCut(Walk& walk, const Node& directory, Outcome outcome, Step& step);
+// walk may have dropped those that the last snapshot had, so the listing is outstanding like a lost one.
+void leaveOutstandingListingIfCut(Walk& walk, const Node& directory, Outcome outcome, Step& step);
 void noteLoss(const Walk& walk, ObjectId directory, Step& step);
-void oweFile(ObjectId id, Step& step);
+void leaveOutstandingFile(ObjectId id, Step& step);
 void noteUncaught(const Walk& walk, ObjectId parent, uint64_t number, Step& step);
 // A directory that has been opened is no longer uncaught, but its escape counts as one loss.
 void noteCaught(Walk& walk, ObjectId directory, Step& step);

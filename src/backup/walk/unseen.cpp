@@ -60,11 +60,11 @@ void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& st
     step.erase(kUnseenTable, idKey(directory));
 }
 
-bool isUnlooked(Walk& walk, ObjectId id) {
-  return walk.state.closing.look.marked && (walk.hasUnseenEntries(id) || walk.mayBeUnseen(id));
+bool isUnscanned(Walk& walk, ObjectId id) {
+  return walk.state.wind_down.rescan_progress.marked && (walk.hasUnseenEntries(id) || walk.mayBeUnseen(id));
 }
 
-bool marksAllUnseen(Planner& run) { return run.state.closing.marks_all; }
+bool marksAllUnseen(Planner& run) { return run.state.wind_down.marks_all; }
 
 void planMarkingAll(Planner& run) {
   run.partition(kNamesTable, marking(run.width));
@@ -77,7 +77,7 @@ void runMarkRoot(Walk& walk, bool /*nothing*/, Step& step) {
   // As putUnlisted(), but this leaves no name pending unless the night ends before the listing.
   step.put(kObjectsTable, listedKey(root, UINT64_MAX, UINT64_MAX), {});
   putNote(step, {.reason = Note::kUnlisted, .id = root, .error = kPostponed.error});
-  oweListing(root, std::nullopt, step);
+  leaveOutstandingListing(root, std::nullopt, step);
 }
 
 void runMarkAll(Walk& walk, const KeyRange& range, Step& step) {

@@ -19,7 +19,8 @@ void forgetUnseenObject(Walk& walk, ObjectId id, Step& step);
 // For a directory whose whole listing is taken under `policy`, or that is dropped.
 void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& step);
 
-// After a rescan that was cut short, all directories are unseen and the root is owed (backup/night/look.h).
+// After a rescan that was cut short, all directories are unseen and the root is outstanding
+// (backup/night/long_rescan.h).
 bool marksAllUnseen(Planner& run);
 void planMarkingAll(Planner& run);
 void runMarkRoot(Walk& walk, bool nothing, Step& step);
@@ -29,8 +30,8 @@ void runMarkAll(Walk& walk, const KeyRange& range, Step& step);
 // lists those, so that no snapshot is complete without them.
 void planTakingPassed(Planner& run);
 void runTakePassed(Walk& walk, const KeyRange& range, Step& step);
-// Whether that look has still to come to the object.
-bool isUnlooked(Walk& walk, ObjectId id);
+// Whether that rescan has still to come to the object.
+bool isUnscanned(Walk& walk, ObjectId id);
 
 // A row in the table of stages.
 bool leftSubtreesUnseen(Planner& run);

@@ -44,7 +44,7 @@ void judgeNames(Walk& walk, const NamesToJudge& task, Step& step) {
     if (walk.filter.match(task.directory, name, row.type, row.id)) {
       putNote(step, {.reason = Note::kStillChanging, .id = task.directory.handle.id, .error = ENOMSG});
       if (!task.descends) return;
-    } else if (task.descends && row.type == FileType::kDirectory && walk.source.allows(ClosingSource::Calls::kAll) &&
+    } else if (task.descends && row.type == FileType::kDirectory && walk.source.allows(WindDownSource::Calls::kAll) &&
                !walk.table(inputOf(kUnsureRulesTable)).get(doubtedPathKey(row.id)) &&
                walk.catalog.placeOf(row.id) == parseNameKey(rows.row()->key)) {
       const Node below{.handle = {row.id}, .rules = walk.filter.rules().descend(task.directory.rules, name)};
@@ -60,7 +60,7 @@ void findUnsure(Walk& walk, const KeyRange& range, Step& step) {
     const std::optional<Bytes> path = walk.catalog.path(id);
     if (!path) return;
     // Then one above it is listed, unless the night has no time to look below a moved directory.
-    if (walk.filter.rules().excludesDirectory(*path) && walk.source.allows(ClosingSource::Calls::kAll)) return;
+    if (walk.filter.rules().excludesDirectory(*path) && walk.source.allows(WindDownSource::Calls::kAll)) return;
     const Node directory{.handle = {id}, .rules = walk.filter.stateAt(*path), .cache = hasStoredCacheTag(walk, id)};
     const NamesToJudge names{directory, prefixRange(idKey(id)), rows.back().key == doubtedPathKey(id)};
     step.spawn(makeTask(BackupTask::kJudgeNames, names));

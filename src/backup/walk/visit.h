@@ -26,7 +26,7 @@ struct Visit {
 //
 // Calls wait, and any number may run at once, also on one Step: the walk bounds what is in flight.
 // What takes long (listing, large, linked and busy files) is left to tasks that it spawns and to the row's
-// chores. After those, each object that was visited and not gone has a record, if only kMissing with a note,
+// follow-ups. After those, each object that was visited and not gone has a record, if only kMissing with a note,
 // and each directory below it has been listed or has a kUnlisted note. Walks give names to objects that the
 // catalog knows, and do not visit them.
 //

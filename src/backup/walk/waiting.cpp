@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "backup/walk/look_entries.h"
+#include "backup/walk/rescan_entries.h"
 
 namespace sheaf {
 namespace {
@@ -19,9 +19,9 @@ bool mayWait(Walk& walk, const ListTask& listing) {
   const Node& directory = listing.directory;
   if (!keepsPlace(walk.state) || !walk.state.base || !isLooking(walk.state)) return false;
   if (directory.policy != kRescan || listing.part != ListTask::kWhole || directory.urgency.any()) return false;
-  if (directory.handle.id == walk.catalog.root || !walk.source.allows(ClosingSource::Calls::kAll)) return false;
+  if (directory.handle.id == walk.catalog.root || !walk.source.allows(WindDownSource::Calls::kAll)) return false;
   // What the last night has left is listed once it is found, so that every night gains.
-  return directory.takes == Node::kAll && !hasRow(walk, kLastUnlookedTable, idKey(directory.handle.id));
+  return directory.takes == Node::kAll && !hasRow(walk, kLastUnscannedTable, idKey(directory.handle.id));
 }
 
 void put(Walk& walk, const Waiting& waiting, Step& step) {
@@ -53,8 +53,8 @@ bool waitForTurn(Walk& walk, const ListTask& listing, Step& step) {
 }
 
 bool waitIfLate(Walk& walk, const ListTask& listing, Step& step) {
-  const std::optional<Time>& midnight = walk.state.closing.midnight;
-  const bool waits = midnight && wallClock() >= *midnight && mayWait(walk, listing);
+  const std::optional<Time>& backlog_starts_at = walk.state.wind_down.backlog_starts_at;
+  const bool waits = backlog_starts_at && wallClock() >= *backlog_starts_at && mayWait(walk, listing);
   if (waits) put(walk, {listing.directory.handle.id, Node::kAll, listing}, step);
   return waits;
 }
@@ -68,7 +68,7 @@ bool waitBehindTurn(Walk& walk, ObjectId id, Step& step) {
     const Bytes rank = rankOf(walk, from, way);
     for (const ObjectId directory : way) {
       if (!hasRow(walk, kWaitingTable, rank + idKey(directory))) continue;
-      step.put(kWaitingTable, rank + idKey(directory) + idKey(id), encode(Waiting{id, Node::kOwed}));
+      step.put(kWaitingTable, rank + idKey(directory) + idKey(id), encode(Waiting{id, Node::kOutstanding}));
       return true;
     }
     // The directories above its project may wait too.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/Formatter.hpp>
+#include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <numeric>
 
@@ -21,7 +22,7 @@ class HelpFormatter final : public CLI::Formatter {
   }
 
   std::string make_option_name(const CLI::Option* option, bool is_positional) const override {
-    return boost::replace_all_copy(Formatter::make_option_name(option, is_positional), ",", ", ");
+    return is_positional ? Formatter::make_option_name(option, true) : optionNames(*option);
   }
 
   std::string make_option_opts(const CLI::Option* option) const override {
@@ -71,11 +72,15 @@ std::string valueName(const CLI::Option& option) {
   if (const size_t choices = name.find(":{"); choices != std::string::npos) {
     return boost::replace_all_copy(name.substr(choices + 2, name.find('}') - choices - 2), ",", "|");
   }
-  if (const size_t end = name.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ"); end != name.npos && name[end] == ':') {
-    name.resize(end);
-  }
-  if (name == "UINT" || name == "INT" || name == "FLOAT") return "N";
-  return name == "TEXT" ? "VALUE" : name;
+  const std::string type = name.substr(0, name.find(':'));
+  if (type == "UINT" || type == "INT" || type == "FLOAT") return "N";
+  return type == "TEXT" ? "VALUE" : name;
+}
+
+std::string optionNames(const CLI::Option& option) {
+  // CLI11 marks a flag that turns its option off.
+  const std::string names = boost::erase_all_copy(option.get_name(!option.nonpositional(), true), "{false}");
+  return boost::replace_all_copy(names, ",", ", ");
 }
 
 std::string suggestion(std::string_view typed, const std::vector<std::string>& known) {

@@ -9,6 +9,8 @@ namespace sheaf {
 std::shared_ptr<CLI::FormatterBase> makeHelpFormatter();
 // What stands for an option's value, such as "FILE"; empty for a flag.
 std::string valueName(const CLI::Option& option);
+// As in "-n, --dry-run".
+std::string optionNames(const CLI::Option& option);
 // Command lines, each with a comment above it. `command` is empty for `sheaf` itself.
 std::string_view examplesOf(std::string_view command);
 

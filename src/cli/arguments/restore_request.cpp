@@ -41,7 +41,8 @@ RestoreWishes wishesOf(const RestoreOptions& options) {
   if (options.suffix.find('/') != std::string::npos) fail(Fault::kUsage, "a suffix has no '/'");
   RestoreWishes wishes{.suffix = options.suffix,
                        .users = parseIdMap(options.users, parseUser),
-                       .groups = parseIdMap(options.groups, parseGroup)};
+                       .groups = parseIdMap(options.groups, parseGroup),
+                       .deletes = options.deletes};
   for (const std::string& file : options.exclude_files) {
     std::ranges::move(readExcludeFile(file), std::back_inserter(wishes.excludes));
   }
@@ -172,9 +173,19 @@ bool hasLost(Session& session, const SnapshotInfo& info, const Bytes& top, PathL
   return found;
 }
 
+// The same for the same command, even once "latest" has come to mean another snapshot.
+std::string nameOfRestore(Session& session, const SnapshotChoice& choice, const RestoreParameters& parameters,
+                          PathList& paths) {
+  const Bytes command = encode(choice) + encode(parameters.target) + encode(parameters.overwrite) +
+                        parameters.wishes.fingerprint() + encode(paths.fingerprint());
+  return "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
+}
+
 }  // namespace
 
 RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& options) {
+  if (options.deletes && (options.overwrite.empty() || options.overwrite == "never"))
+    fail(Fault::kUsage, "--delete needs --overwrite with a rule that replaces, such as if-changed");
   PathList typed = typedPaths(options);
   ChosenProjects chosen = chooseProjects(session, options.snapshot, options.projects,
                                          options.projects.empty() ? "" : resolveTarget(options.target));
@@ -209,6 +220,7 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
   }
   if (leavesSourceOpen(session, options.snapshot, options.projects.empty() ? typed.first() : options.projects[0]))
     checkSource(session, parameters, chosen.renamed_to.value_or(top).path);
+  if (options.deletes) checkPlaceToDeleteIn(session, parameters, chosen.renamed_to.value_or(top).path);
   PathsInSource in_source(session, top.snapshot);
   typed.forEach([&](ByteView path) {
     if (options.order_file.empty()) return paths->add(fromTop(in_source, top, path));
@@ -216,10 +228,7 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
       fail(Fault::kUsage, "the root always comes last");
   });
   refuseRootInList(*paths, options, parameters);
-  // The same for the same command, even once "latest" has come to mean another snapshot.
-  const Bytes command = encode(options.snapshot) + encode(parameters.target) + encode(parameters.overwrite) +
-                        wishes.fingerprint() + encode(paths->fingerprint());
-  parameters.staging.restore = "restore-" + toHex(session.repository().sealer().digest(command).substr(0, 8));
+  parameters.staging.restore = nameOfRestore(session, options.snapshot, parameters, *paths);
   wishes.with_lost = options.with_lost || !lostPartsAskedFor(session, parameters.snapshot, wishes.projects).empty();
   const auto widened = std::make_shared<std::optional<PathList>>();
   request.for_each_path = [paths, widened](const std::function<void(ByteView)>& visit) {

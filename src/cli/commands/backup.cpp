@@ -16,6 +16,7 @@
 #include "cli/output/backup_output.h"
 #include "cli/output/output.h"
 #include "cli/output/snapshot_output.h"
+#include "cli/outwait.h"
 #include "engine/local_caps.h"
 #include "monitor/standing.h"
 #include "runner/backup_night.h"
@@ -31,6 +32,7 @@ struct Options : BackupRequest {
   bool dry_run = false;
   bool detailed_exit = false;
   std::string time;
+  std::string start_at;
   std::string rescan_every = "7d";
   std::string keep_lost = "30d";
 };
@@ -133,7 +135,7 @@ class NightOutput final : public NightObserver {
       tellOfIdlePatterns(session_, patterns, report.run);
       warnOfSnapshotFolders(patterns, report.run.counters);
     }
-    if (report.exit == Exit::kFailed && !session_.stop_requested)
+    if ((report.exit == Exit::kFailed || report.met_fault) && !session_.stop_requested)
       leaveWordOfFailure(session_, parameters_, report.failure);
   }
 
@@ -186,13 +188,50 @@ void completeParameters(Session& session, Options& options) {
   if (const auto classes = classesOf(session, parameters.name)) noteClasses(*classes, parameters.configuration);
 }
 
+void checkStartTime(const std::string& text) {
+  if (text != "now" && !isTimeOfDay(text))
+    fail(Fault::kUsage, "--start-at takes HH:MM, or now; not {}", sheaf::quoted(text));
+}
+
+// A timer that catches up after a reboot, or a batch job from a queue, may start at any time. False if interrupted.
+bool awaitNight(Session& session, const Options& options) {
+  const char* of_unit = std::getenv("SHEAF_DEFAULT_START_AT");
+  const std::string start_at = options.start_at.empty() && of_unit != nullptr ? of_unit : options.start_at;
+  const std::string& stop_at = options.runner.stop_at;
+  const auto timeIn = [](Duration span) { return formatLocalTime({wallClock().seconds + span / 1s}); };
+  if (start_at.empty() && isTimeOfDay(stop_at) && lengthOfNight(stop_at) > 20h) {
+    warn(fmt::format("--stop-at {} has passed today, so this backup may run until {}. With --start-at it would wait",
+                     stop_at, timeIn(lengthOfNight(stop_at))));
+  }
+  if (start_at.empty() || start_at == "now") return true;
+  checkStartTime(start_at);
+  const auto left = [&] { return timeUntilNight(start_at, stop_at, wallClock()); };
+  if (left() == 0s) return true;
+  warn(fmt::format("the last night has ended, so this backup waits until {}. `--start-at now` begins at once",
+                   timeIn(left())));
+  const auto stopped = unlessStopped(session, "", 0s, [&] {
+    // The clock may be set meanwhile.
+    while (left() > 0s) sleepFor(std::min<Duration>(left(), 1min));
+  });
+  nightStart() = {};
+  return !stopped;
+}
+
 Exit backUp(Session& session, Options options) {
+  if (!options.dry_run && !awaitNight(session, options)) return Exit::kIncomplete;
   NightOutput output(session, options.parameters);
   std::exception_ptr failure;
   std::string message;
   try {
-    completeParameters(session, options);
-    return options.dry_run ? tryOut(session, options) : runNight(session, options, output);
+    Exit exit = Exit::kFailed;
+    const auto start = [&, given = options] {
+      options = given;
+      completeParameters(session, options);
+      exit = options.dry_run ? tryOut(session, options) : runNight(session, options, output);
+    };
+    outwaitServers(session, patienceAtStart(options.runner.stop_at), start,
+                   [&] { return !options.dry_run && !options.changes.is_used_up; });
+    return exit;
   } catch (const Error& error) {
     failure = std::current_exception();
     message = error.what();
@@ -220,7 +259,7 @@ void addSourceChoice(CLI::App& app, BackupParameters& parameters) {
       ->each(checkName);
 }
 
-const Command kRelease("release", "Let go of the change log of a source that is no longer backed up",
+const Command kRelease("release", "Let go of the change log of a source that is no longer backed up (not of a hold)",
                        [](CLI::App& app) -> Action {
                          auto parameters = std::make_shared<BackupParameters>();
                          addSourceChoice(app, *parameters);
@@ -303,6 +342,9 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
   app.add_option("--time", options->time, "Date the snapshot so, and not now")
       ->type_name("'YYYY-MM-DD[ HH:MM:SS]'")
       ->each(parsePastTime);
+  app.add_option("--start-at", options->start_at, "Between --stop-at and this time, wait; or now")
+      ->type_name("HH:MM")
+      ->each(checkStartTime);
   addRunnerOptions(app, options->runner);
   addLimitOptions(app, options->limits);
   return [options](Session& session) { return backUp(session, *options); };

@@ -72,7 +72,7 @@ std::string roff(std::string text) {
 
 void printManualOptions(const CLI::App& app) {
   for (const CLI::Option* option : optionsOf(app)) {
-    fmt::print(".TP\n\\fB{}\\fR \\fI{}\\fR\n{}{}\n", roff(option->get_name(!option->nonpositional(), true)),
+    fmt::print(".TP\n\\fB{}\\fR \\fI{}\\fR\n{}{}\n", roff(optionNames(*option)),
                option->nonpositional() ? roff(valueName(*option)) : "", roff(option->get_description()),
                option->get_envname().empty() ? "" : " ($" + option->get_envname() + ")");
   }

@@ -1,6 +1,5 @@
 #include "cli/command.h"
 #include "cli/output/output.h"
-#include "cli/used_places.h"
 
 namespace sheaf {
 namespace {
@@ -11,7 +10,8 @@ Exit init(Session& session) {
                                                   !session.givenPassword().empty());
   const RepositoryAccess access =
       initRepository(session.requireLocation(), session.ledger, encrypt, encrypt ? session.password(true) : Bytes());
-  if (!session.config_file.empty()) noteUsedPlace(session.location);
+  session.noteReached(session.location);
+  session.noteReached(session.ledger);
   if (session.json) {
     Json line = {{"type", "repository"}, {"id", access.id}, {"encrypted", encrypt}};
     setBytes(line, "location", access.location);

@@ -3,6 +3,7 @@
 #include "cli/arguments/run_choice.h"
 #include "cli/output/output.h"
 #include "cli/output/verdicts.h"
+#include "cli/outwait.h"
 #include "engine/records.h"
 #include "runner/awaiting.h"
 #include "runner/deadline.h"
@@ -58,7 +59,8 @@ RunReport lend(Session& session, Runner& runner, const Run& run, bool wait) {
 Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   // One configuration serves every machine of a run, and other sources' runs may be open too.
   if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = session.configuredSourceName();
-  const bool has_several = choice.name.empty() && choice.runner.scratch.empty() && session.configured_sources > 1;
+  const size_t sources = session.configured_paths.size() - session.retired_sources.size();
+  const bool has_several = choice.name.empty() && choice.runner.scratch.empty() && session.configured_paths.size() > 1;
   std::optional<Run> next;
   const auto await = [&](const std::function<void()>& look) {
     next.reset();
@@ -102,7 +104,7 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
           next = findReplacement(workspace, run, kReplacementGap);
         } else if (has_several && run.kind == kBackupKind) {
           sources_done += outdated || exit != Exit::kComplete ? 0 : 1;
-          if (sources_done == session.configured_sources) return;
+          if (sources_done == sources) return;
           within(exit == Exit::kComplete ? kNextSourceGap : kAfterAStopGap,
                  [&] { next = awaitTurn(workspace, run.id); });
         } else if (outdated && exit == Exit::kComplete) {
@@ -122,7 +124,11 @@ const Command kCommand("join", "Lend this machine to the open run", [](CLI::App&
   const auto act = [wait](Session& session, Runner& runner, const RunChoice& choice) {
     return join(session, runner, choice, *wait);
   };
-  return onChosenRun(app, act, addRunnerOptions);
+  return [&app, wait, action = onChosenRun(app, act, addRunnerOptions)](Session& session) {
+    const auto stop_at = app.get_option("--stop-at")->as<std::string>();
+    if (*wait) outwaitServers(session, patienceAtStart(stop_at), [&] { session.access(); });
+    return action(session);
+  };
 });
 
 }  // namespace

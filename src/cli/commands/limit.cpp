@@ -10,10 +10,11 @@
 namespace sheaf {
 namespace {
 
-Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options) {
+Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options, bool default_pace) {
   const Run run = choice.require(runner.workspace());
-  const Limits limits = options.over(readLimits(runner.workspace(), run.name));
-  if (options != LimitOptions()) {
+  Limits limits = options.over(readLimits(runner.workspace(), run.name));
+  if (default_pace) limits.greed = Greed::kUsual;
+  if (options != LimitOptions() || default_pace) {
     if (run.kind != kBackupKind && run.kind != kRestoreKind && run.kind != kCopyKind) {
       fail(Fault::kUsage, "only backups, restores and copies have caps, and {} is none of those", run.name);
     }
@@ -26,8 +27,12 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
   const uint64_t bytes = limits.bytes_per_second;
   const bool greedy = limits.greed == Greed::kGreedy;
   if (session.json) {
-    printJson(
-        {{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}, {"greedy", greedy}});
+    printJson({{"type", "limits"},
+               {"name", run.name},
+               {"max_ops", operations},
+               {"max_rate", bytes},
+               {"greedy", greedy},
+               {"no_greedy", limits.greed == Greed::kNone}});
   } else {
     fmt::print("{}: requests to each metadata server {}; reading {}{}\n", run.name,
                operations == 0 ? "not capped" : fmt::format("at most {}/s", operations),
@@ -42,8 +47,10 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
 const Command kCommand("limit", "Show or change the open run's caps", [](CLI::App& app) -> Action {
   auto options = std::make_shared<LimitOptions>();
   addLimitOptions(app, *options);
-  return onChosenRun(app, [options](Session& session, Runner& runner, const RunChoice& choice) {
-    return limit(session, runner, choice, *options);
+  auto default_pace = std::make_shared<bool>();
+  app.add_flag("--default-pace", *default_pace, "Undo --greedy or --no-greedy")->excludes("--greedy");
+  return onChosenRun(app, [options, default_pace](Session& session, Runner& runner, const RunChoice& choice) {
+    return limit(session, runner, choice, *options, *default_pace);
   });
 });
 

@@ -40,7 +40,8 @@ void serve(Session& session, const std::string& address) {
   } else {
     warn("serving " + url);
   }
-  serveMetrics(*listener, [&] { return toPrometheusText(collectMetrics(open, expected, warn)); }, warn);
+  serveMetrics(
+      *listener, [&] { return toPrometheusText(collectMetrics(open, expected, session.retired_sources, warn)); }, warn);
 }
 
 void printAsJson(const std::vector<Gauge>& gauges) {
@@ -65,7 +66,7 @@ Exit showMetrics(Session& session, const Options& options) {
   };
   // A file must not go on saying that all is well.
   if (options.output.empty()) open();
-  auto gauges = collectMetrics(open, session.expectedSources(), warn);
+  auto gauges = collectMetrics(open, session.expectedSources(), session.retired_sources, warn);
   if (!options.output.empty()) {
     // The text collector joins all files of a machine, and keeps only one of two equal series.
     for (Gauge& gauge : gauges) {

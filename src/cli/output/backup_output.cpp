@@ -54,15 +54,16 @@ void printLines(const std::vector<std::string>& lines) {
   for (const std::string& line : lines) fmt::print("{}\n", line);
 }
 
-void printForPeople(const SnapshotInfo& info, const RunReport& report, const BackupResult& result) {
-  fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info.verdict),
-             modeName(info.mode), info.files, info.directories, formatBytes(info.bytes));
-  fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
-             formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
-             report.seconds);
-  if (info.proof == Proof::kRelisting && info.unproved == 0 && info.pending == 0) {
-    fmt::print("the directories were checked again at the end, to find what had moved during the run\n");
-  }
+// What explains the run's time, or holds of every snapshot of the source.
+void printCircumstances(const RunReport& report, const BackupResult& result) {
+  if (!result.rescan_reason.empty()) fmt::print("the run checks every entry, since {}\n", result.rescan_reason);
+  fmt::print("{}", hasteText(report.run.counters));
+  if (const uint64_t missed = counter(report.run.counters, kMissedChangesCounter); missed > 0)
+    fmt::print("the rolling rescan found {} changes that had no record\n", missed);
+  printLines(result.caveats);
+}
+
+void printNeedsOfAction(const SnapshotInfo& info, const RunReport& report, const BackupResult& result) {
   if (result.log_is_behind)
     fmt::print("the change log was too long to read in time, so its newest changes wait for the next backup\n");
   if (result.rescan_is_late && result.log_lacks_opens) {
@@ -93,16 +94,29 @@ void printForPeople(const SnapshotInfo& info, const RunReport& report, const Bac
     fmt::print("{} files or directories {} are left for the next backup (pending): see `sheaf skipped {}`\n",
                info.pending, pendingSize(info.pending_bytes), info.id);
   }
+  if (info.errors > 0) fmt::print("{} entries could not be read: see `sheaf skipped {}`\n", info.errors, info.id);
+}
+
+// The lines that call for action come last, where a reader of a log or a mail looks first.
+void printForPeople(const SnapshotInfo& info, const RunReport& report, const BackupResult& result, bool quiet) {
+  fmt::print("snapshot {} is {} ({}): {} files, {} directories, {}\n", info.id, verdictName(info.verdict),
+             modeName(info.mode), info.files, info.directories, formatBytes(info.bytes));
+  fmt::print("read {} files, {}, and stored {}, in {:.1f} s\n", counter(report.counters, "files_read"),
+             formatBytes(counter(report.counters, "bytes_read")), formatBytes(counter(report.counters, "bytes_stored")),
+             report.seconds);
+  if (!quiet) printCircumstances(report, result);
+  if (info.skipped > 0) {
+    fmt::print("{} entries were skipped without an error, as busy files and mount points are: see `sheaf skipped {}`\n",
+               info.skipped, info.id);
+  }
   if (const uint64_t lost = counter(report.run.counters, kLostFilesCounter); lost > 0) {
     fmt::print(
         "{} files were not found, and are kept since they may only have moved: `sheaf ls -R --with-lost {} '~lost'`\n",
         lost, info.id);
   }
-  if (info.errors > 0) fmt::print("{} entries could not be read: see `sheaf skipped {}`\n", info.errors, info.id);
-  if (info.skipped > 0) {
-    fmt::print("{} entries were skipped without an error, as busy files and mount points are: see `sheaf skipped {}`\n",
-               info.skipped, info.id);
-  }
+  if (const ProjectCounts& counts = result.projects; counts.safe() + counts.needAttention() > 0)
+    fmt::print("{}{}\n", countsText(counts), counts.needAttention() > 0 ? ": see `sheaf projects`" : "");
+  printNeedsOfAction(info, report, result);
 }
 
 }  // namespace
@@ -148,10 +162,10 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
   if (!finished) {
     info.files = counter(report.run.counters, "files");
     info.directories = counter(report.run.counters, "directories");
+    if (!session.json && !session.quiet && !report.run.id.empty()) printCircumstances(report, result);
     warn(report.run.live() ? fmt::format("incomplete: {}. The same command resumes the run", report.failure)
                            : report.failure);
   }
-  const uint64_t missed = counter(report.run.counters, kMissedChangesCounter);
   const std::optional<Time> oldest_review = finished ? result.oldest_review : std::nullopt;
   if (session.json) {
     Json line{{"type", "summary"},
@@ -178,7 +192,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
     if (result.log_is_behind) line["log_behind"] = true;
     if (finished) line["projects"] = countsJson(result.projects);
-    line["missed_changes"] = missed;
+    line["missed_changes"] = counter(report.run.counters, kMissedChangesCounter);
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
     line["caveats"] = result.caveats;
@@ -186,19 +200,7 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     line["stages"] = stagesJson(report.costs);
     printJson(line);
   } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
-    printForPeople(info, report, result);
-    if (const ProjectCounts& counts = result.projects; counts.safe() + counts.needAttention() > 0)
-      fmt::print("{}{}\n", countsText(counts), counts.needAttention() > 0 ? ": see `sheaf projects`" : "");
-  }
-  if (!session.json && !session.quiet && !report.run.id.empty()) {
-    if (!result.rescan_reason.empty()) fmt::print("the run looks at every entry, since {}\n", result.rescan_reason);
-    fmt::print("{}", hasteText(report.run.counters));
-    if (missed > 0) fmt::print("the rolling rescan found {} changes that had no record\n", missed);
-    if (oldest_review && (info.mode == BackupMode::kLog || info.mode == BackupMode::kList)) {
-      fmt::print("every file has been compared with the source since {}\n", formatTime(*oldest_review));
-    }
-    printTrust(trust);
-    printLines(result.caveats);
+    printForPeople(info, report, result, session.quiet);
   }
   if (!finished) return report.exit;
   if (info.verdict == Verdict::kIncomplete) return Exit::kIncomplete;

@@ -117,6 +117,8 @@ std::string formatLocalTime(Time time) {
 std::string formatDuration(Duration duration) {
   if (duration < 2min) return fmt::format("{} s", duration / 1s);
   if (duration < 2h) return fmt::format("{} min", duration / 1min);
+  if (duration >= 72h) return fmt::format("{} days", duration / 24h);
+  if (duration % 1h < 1min) return fmt::format("{} h", duration / 1h);
   return fmt::format("{} h {} min", duration / 1h, duration % 1h / 1min);
 }
 

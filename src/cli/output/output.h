@@ -32,7 +32,7 @@ std::string formatTime(Time time, bool exact = false);
 
 // Likewise to the second, in the time zone of TZ or of the machine.
 std::string formatLocalTime(Time time);
-// "12 s", "5 min" or "2 h 10 min"
+// "12 s", "5 min", "2 h 10 min" or "14 days"
 std::string formatDuration(Duration duration);
 
 }  // namespace sheaf

@@ -33,6 +33,14 @@ std::string projectSentence(const ProjectRow& row) {
   return fmt::format("{} as of {}{}", row.proved ? "saved and proved" : "saved", formatLocalTime(*row.saved), but);
 }
 
+std::string massChangeSentence(ByteView path, const MassChange& change) {
+  return fmt::format(
+      "{} had a MASS CHANGE: of its {} files, {} were rewritten and {} gone in snapshot {}, at {}. The snapshot before "
+      "is {}",
+      shownProject(path), change.files, change.changed, change.removed, change.snapshot,
+      formatLocalTime(change.noticed), change.before);
+}
+
 Json projectJson(const Project& project, Time due) {
   const ProjectRow& row = project.row;
   const auto time = [](const std::optional<Time>& known) {
@@ -52,18 +60,29 @@ Json projectJson(const Project& project, Time due) {
                                      {"errors", row.errors},
                                      {"skipped", row.skipped},
                                      {"mounts", row.mounts},
-                                     {"kept", row.kept}})
+                                     {"kept", row.kept},
+                                     {"changed", row.changed},
+                                     {"removed", row.removed}})
     line[name] = number;
   return line;
 }
 
 std::string countsText(const ProjectCounts& counts) {
-  std::string text = fmt::format("{} {} saved, {} with proof", counts.safe(),
-                                 counts.safe() == 1 ? "project is" : "projects are", counts.of(ProjectState::kProved));
+  const auto subject = [](uint64_t count) {
+    return fmt::format("{} {}", count, count == 1 ? "project is" : "projects are");
+  };
+  std::string text;
+  if (counts.safe() > 0)
+    text = fmt::format("{} saved, {} with proof", subject(counts.safe()), counts.of(ProjectState::kProved));
   for (const ProjectState state : {ProjectState::kUnsaved, ProjectState::kLate, ProjectState::kInPart}) {
-    if (counts.of(state) > 0) text += fmt::format("; {} {}", counts.of(state), projectStateText(state));
+    if (counts.of(state) == 0) continue;
+    text += text.empty() ? fmt::format("{} {}{}", subject(counts.of(state)),
+                                       state == ProjectState::kInPart ? "saved only " : "", projectStateText(state))
+                         : fmt::format("; {} {}", counts.of(state), projectStateText(state));
   }
+  if (text.empty()) text = "there is no project";
   if (counts.vanished > 0) text += fmt::format("; {} VANISHED", counts.vanished);
+  if (counts.mass_changed > 0) text += fmt::format("; {} with a MASS CHANGE", counts.mass_changed);
   return text;
 }
 
@@ -72,6 +91,7 @@ Json countsJson(const ProjectCounts& counts) {
   for (size_t state = 0; state < kProjectStates; ++state)
     all[projectStateName(static_cast<ProjectState>(state))] = counts.by_state.at(state);
   all["vanished"] = counts.vanished;
+  all["mass_changed"] = counts.mass_changed;
   return all;
 }
 

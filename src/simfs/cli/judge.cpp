@@ -97,8 +97,10 @@ int judge(Options options) {
                     {"sampled_files", judgeSample(trial, testimony, facts.id, sample)}});
   }
   if (!options.restored_url.empty()) {
+    options.restored.part = options.part.index;
+    options.restored.parts = options.part.count;
     const Counts restored = judgeRestored(trial, testimony, facts.id, options.restored);
-    if (!options.restored.sample) compareCounts(findings, "restored tree", restored, facts);
+    if (!options.restored.sample && options.part.count == 1) compareCounts(findings, "restored tree", restored, facts);
     summary.update({{"restored_files", restored.files}, {"restored_directories", restored.directories}});
   }
   const int code = findings.conclude(summary);

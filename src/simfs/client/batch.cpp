@@ -1,3 +1,4 @@
+#include "base/trace.h"
 #include "simfs/client/channel.h"
 #include "simfs/client/layout.h"
 #include "simfs/client/split_read.h"
@@ -19,6 +20,11 @@ void readState(ByteView reply, void* result) { addState(*static_cast<DataState*>
 void readLeast(ByteView reply, void* result) {
   uint64_t& least = *static_cast<uint64_t*>(result);
   least = std::min(least, decode<uint64_t>(reply));
+}
+
+void readCtime(ByteView reply, void* result) {
+  auto* ctime = static_cast<Time*>(result);
+  if (ctime != nullptr && !reply.empty()) ctime->seconds = std::max(ctime->seconds, decode<int64_t>(reply));
 }
 
 void readRuns(ByteView reply, void* result) {
@@ -43,6 +49,7 @@ void Batch::forget() {
 }
 
 Errno Batch::wait() {
+  const Traced traced(Activity::kSourceCall);
   done_.await([this] { return waiting_ == 0; });
   forget();
   for (const auto& read : std::exchange(split_reads_, {})) read->finish();
@@ -124,24 +131,26 @@ void Batch::read(const File& file, Span range, Contents& contents) {
   });
 }
 
-void Batch::write(const File& file, uint64_t offset, ByteView bytes, bool keep_mtime) {
+void Batch::write(const File& file, uint64_t offset, ByteView bytes, bool keep_mtime, Time* ctime) {
   if (file.access != Access::kWrite || offset > kMaxFileBytes - bytes.size()) {
     error_ = file.access != Access::kWrite ? EBADF : EFBIG;
     return;
   }
   forEachPart(file.attributes.layout, {offset, bytes.size()}, [&](uint32_t object, uint32_t server, Span part) {
-    send(client_->dataServer(server), ChangeData{ChangeData::kWrite, file.id, object, part.offset, keep_mtime,
-                                                 bytes.substr(part.offset - offset, part.size)});
+    send(client_->dataServer(server),
+         ChangeData{ChangeData::kWrite, file.id, object, part.offset, keep_mtime,
+                    bytes.substr(part.offset - offset, part.size)},
+         readCtime, ctime);
   });
 }
 
-void Batch::truncate(const File& file, uint64_t size, bool keep_mtime) {
+void Batch::truncate(const File& file, uint64_t size, bool keep_mtime, Time* ctime) {
   if (file.access != Access::kWrite || size > kMaxFileBytes) {
     error_ = file.access != Access::kWrite ? EBADF : EFBIG;
     return;
   }
   forEachObject(file, [&](uint32_t object, Channel& server) {
-    send(server, ChangeData{ChangeData::kTruncate, file.id, object, size, keep_mtime});
+    send(server, ChangeData{ChangeData::kTruncate, file.id, object, size, keep_mtime}, readCtime, ctime);
   });
 }
 

@@ -30,6 +30,7 @@ class Channel {
 
   const std::string& address() const { return peer_.address; }
   uint64_t requests() const { return end_; }
+  bool hasAnswered() const { return replies_ > 0; }
   void payFrom(Throttle& throttle, Meter meter) {
     throttle_ = &throttle;
     meter_ = meter;

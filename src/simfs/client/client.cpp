@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simfs/client/cached.h"
 #include "simfs/client/channel.h"
 
 namespace sheaf::simfs {
@@ -26,6 +27,13 @@ void readChangeTimes(ByteView reply, void* result) {
   auto part = decode<ChangeTimes>(reply);
   all.metadata.merge(part.metadata);
   all.data.merge(part.data);
+}
+
+void readFound(ByteView reply, void* result) {
+  Inode& inode = *static_cast<Inode*>(result);
+  Decoder in(reply);
+  inode.id = in.get<Entry>().id;
+  if (!in.done()) in.get(inode);
 }
 
 Errno checkName(ByteView name) { return name.size() > kMaxNameBytes ? ENAMETOOLONG : 0; }
@@ -82,6 +90,22 @@ uint64_t Client::operations() const {
 Errno Client::lookUp(Id directory, ByteView name, Entry& entry) {
   if (const Errno error = checkName(name)) return error;
   return serverOfName(directory, name).call(Named<Op::kLookUp>{directory, name}, entry);
+}
+
+Errno Client::lookUp(Id directory, ByteView name, uint64_t holder, Inode& inode) {
+  if (const Errno error = checkName(name)) return error;
+  Batch batch;
+  batch.send(serverOfName(directory, name), CachedLookUp{directory, name, holder}, readFound, &inode);
+  return batch.wait();
+}
+
+Errno Client::lookUp(Id directory, std::span<const ByteView> names, uint64_t holder, std::span<Inode> inodes) {
+  Batch batch;
+  for (size_t i = 0; i < names.size(); ++i) {
+    if (const Errno error = checkName(names[i])) return error;
+    batch.send(serverOfName(directory, names[i]), CachedLookUp{directory, names[i], holder}, readFound, &inodes[i]);
+  }
+  return batch.wait();
 }
 
 Errno Client::getAttributes(Id id, Inode& inode) {
@@ -161,12 +185,12 @@ Errno Client::truncate(const File& file, uint64_t size, bool keep_mtime) {
 }
 
 Errno Client::create(Id directory, ByteView name, const Attributes& attributes, bool set_mtime, Access access,
-                     File& made) {
+                     File& made, Id fence) {
   if (const Errno error = checkName(name)) return error;
   const Bytes encoded = encode(attributes);
   if (encoded.size() > 2 * kMaxXattrTotalBytes) return E2BIG;
   made.access = attributes.type == FileType::kRegular ? access : Access::kRead;
-  const Create request{directory, name, encoded, set_mtime, made.access == Access::kWrite};
+  const Create request{directory, name, encoded, set_mtime, made.access == Access::kWrite, fence};
   Inode& inode = made;
   const Errno error = serverOfName(directory, name).call(request, inode);
   if (error != 0 || made.attributes.type != FileType::kUnknown) return error;
@@ -181,9 +205,9 @@ Errno Client::link(Id id, Id directory, ByteView name) {
   return serverOfName(directory, name).call(Link{id, directory, name});
 }
 
-Errno Client::unlink(Id directory, ByteView name) {
+Errno Client::unlink(Id directory, ByteView name, Id fence) {
   if (const Errno error = checkName(name)) return error;
-  return serverOfName(directory, name).call(Named<Op::kUnlink>{directory, name});
+  return serverOfName(directory, name).call(Unlink{directory, name, fence});
 }
 
 Errno Client::rename(const Rename& request) {
@@ -221,7 +245,7 @@ Errno Client::setXattr(Id id, ByteView name, std::optional<ByteView> value) {
 void Client::sync() {
   parallelFor(channels_.size(), channels_.size(), [this](size_t server) {
     Channel& channel = *channels_[server];
-    if (channel.requests() == 0) return;
+    if (!channel.hasAnswered()) return;
     auto state = channel.ask<SyncState>(Plain<Op::kSync>{UINT64_MAX});
     for (const uint64_t goal = state.written; state.durable < std::min(goal, state.written);) {
       sleepFor(kSyncPoll);

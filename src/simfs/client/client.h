@@ -72,6 +72,10 @@ class Client {
 
   // One operation each, on each stripe of a striped directory where that matters.
   Errno lookUp(Id directory, ByteView name, Entry& entry);  // ".." is the parent
+  // The same for a client that holds locks (cached.h). The type stays unknown unless that server has the whole inode.
+  Errno lookUp(Id directory, ByteView name, uint64_t holder, Inode& inode);
+  // Likewise for several names at once. It gives the first error.
+  Errno lookUp(Id directory, std::span<const ByteView> names, uint64_t holder, std::span<Inode> inodes);
   Errno getAttributes(Id id, Inode& inode);
   // All of them, the ACLs included, sorted by name.
   Errno getXattrs(Id id, std::vector<Xattr>& xattrs);
@@ -101,10 +105,13 @@ class Client {
   // with `set_mtime` (a restore) a directory inherits nothing. An extent whose servers are missing
   // or don't all exist is placed anew, and stripe counts are cut to the servers that there are.
   // `made` is what a server would tell of it. With Access::kWrite a regular file is left open.
-  Errno create(Id directory, ByteView name, const Attributes& attributes, bool set_mtime, Access access, File& made);
+  // A `fence` is a directory that is striped over all servers. Once that has been removed, the call gives ENOENT. It
+  // stands for the locks on a path, which a Lustre client loses when a directory on it is moved.
+  Errno create(Id directory, ByteView name, const Attributes& attributes, bool set_mtime, Access access, File& made,
+               Id fence = 0);
   Errno link(Id id, Id directory, ByteView name);
   // Also of an empty directory.
-  Errno unlink(Id directory, ByteView name);
+  Errno unlink(Id directory, ByteView name, Id fence = 0);
   // Atomic, also across servers. Without `replace` a name that is taken gives EEXIST.
   Errno rename(Id old_directory, ByteView old_name, Id directory, ByteView name, bool replace = true);
   // Likewise, the two change places. EINVAL for a directory. It is logged as a rename, and a link of what that
@@ -178,9 +185,9 @@ class Batch {
   // The data inside `range`, which may reach past the end. One operation for each stripe unit that
   // the range touches, and at least one for each MiB. At most kMaxReadBytes.
   void read(const File& file, Span range, Contents& contents);
-  // Not atomic across stripes. With `keep_mtime` only the ctime moves.
-  void write(const File& file, uint64_t offset, ByteView bytes, bool keep_mtime = false);
-  void truncate(const File& file, uint64_t size, bool keep_mtime = false);
+  // Not atomic across stripes. With `keep_mtime` only the ctime moves. `ctime` is raised to what the replies tell.
+  void write(const File& file, uint64_t offset, ByteView bytes, bool keep_mtime = false, Time* ctime = nullptr);
+  void truncate(const File& file, uint64_t size, bool keep_mtime = false, Time* ctime = nullptr);
 
   // The first errno of any request. The batch can then be used again.
   [[nodiscard]] Errno wait();

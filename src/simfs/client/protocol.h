@@ -161,6 +161,7 @@ struct DataRequest {
   uint64_t size = 0;
 };
 
+// As on Lustre, the reply has the ctime that it gave the object. That to a request which was sent again is empty.
 struct ChangeData {
   static constexpr Op kOp = Op::kChangeData;
   enum Kind : uint8_t { kWrite, kTruncate, kForgetMtime };
@@ -172,6 +173,9 @@ struct ChangeData {
   ByteView bytes;
 };
 
+// As Layout::native, it keeps a new directory on the server that has its name.
+constexpr ByteView kOnParentsServer = "simfs:parent";
+
 struct Create {
   static constexpr Op kOp = Op::kCreate;
   Id directory = 0;
@@ -179,6 +183,14 @@ struct Create {
   ByteView attributes;  // encoded
   bool set_mtime = false;
   bool open = false;
+  Id fence = 0;  // see Client::create()
+};
+
+struct Unlink {
+  static constexpr Op kOp = Op::kUnlink;
+  Id directory = 0;
+  ByteView name;
+  Id fence = 0;
 };
 
 struct Link {

@@ -61,7 +61,7 @@ void LastCopies::checkMissing(Id id, uint64_t number) const {
   if (!(saved_.has(number) || saved_files_.has(number)) || !trial_.unseen(id)) return;
   // A file that has only moved out of sight is owed a place in `~lost`.
   const bool has_left = !saved_.has(number) || mayHaveLeft(id, asked);
-  if (has_left && (lost_.has(number) || !saved_files_.has(number) || !trial_.owed(id))) return;
+  if (has_left && (lost_.has(number) || !saved_files_.has(number) || !trial_.outstanding(id))) return;
   trial_.findings.add(
       "lost", trial_.history.pathOf(id, trial_.window),
       fmt::format("the snapshot before had a copy, and this has none; id {:016x}{:016x}", trial_.filesystem, id));

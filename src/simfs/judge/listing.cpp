@@ -60,7 +60,7 @@ class ListingCheck {
     const Id end = range.to ? first_from(*range.to) : UINT64_MAX;
     trial_.forAbsent(listed_, first_from(range.from), std::max<Id>(end, 1) - 1, [&](Id id, uint64_t number) {
       last_copies_.checkMissing(id, number);
-      if (trial_.owed(id) && !trial_.skipped(id)) {
+      if (trial_.outstanding(id) && !trial_.skipped(id)) {
         trial_.object(id, {"lost", "it existed for the whole run, and is not in the snapshot"});
       } else if (parents_.has(number)) {
         trial_.object(id, {"orphan", "the snapshot has names in this directory, but not the directory"});
@@ -122,7 +122,7 @@ class ListingCheck {
       const Place place{{trial_.filesystem, tenure.parent}, tenure.name};
       // A link of an unread file may show the last copy of its own path.
       if (inheritance != nullptr && trial_.skipped(id) && inheritance->isStoodIn(place)) continue;
-      if (std::ranges::count(object.names, place) == 0 && trial_.owed(tenure.parent))
+      if (std::ranges::count(object.names, place) == 0 && trial_.outstanding(tenure.parent))
         charges.push_back({tenure.parent, {"lost", fmt::format("it lacks the link '{}'", tenure.name)}});
     }
     return charges;

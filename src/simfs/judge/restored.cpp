@@ -11,12 +11,15 @@ namespace {
 
 constexpr size_t kPageEntries = 256;
 constexpr size_t kEntriesInFlight = 16;
+// All parts list the directories above this depth, and deal out what those hold.
+constexpr size_t kDepthOfDealing = 7;
 
 // A restored object, and what it may be a copy of: whatever had its path during the run.
 struct Copy {
   Bytes path;
   Id id = 0;
   std::vector<Id> originals;
+  size_t shared_levels = 0;  // of directories from here down that all parts list
 };
 
 // The files that the snapshot's listing has as heirs. Few trials ask, so it is read only when one does.
@@ -53,20 +56,23 @@ class RestoreCheck {
         restored_(history_) {}
 
   Counts run() {
-    const Copy root{"restored:", resolveDirectory(tree_.url), {trial_.root}};
+    const Copy root{"restored:", resolveDirectory(tree_.url), {trial_.root}, tree_.parts > 1 ? kDepthOfDealing : 0};
     crew_.add([this, root](Crew::Clients& clients) { check(*clients[0], root); });
     crew_.run(trial_.threads);
-    if (!tree_.sample) {
+    if (!tree_.sample && tree_.parts == 1) {
       trial_.forAbsent(restored_, 0, UINT64_MAX, [this](Id id, uint64_t) {
-        if (!trial_.owed(id) || trial_.skipped(id)) return;
+        if (!trial_.outstanding(id) || trial_.skipped(id)) return;
         trial_.object(id, {"lost", "it existed for the whole run, and was not restored"});
       });
     }
-    return {files_, directories_ - 1};
+    return {files_, directories_ - (isOwn(root.path) ? 1 : 0)};
   }
 
  private:
+  bool isOwn(const Bytes& path) const { return std::hash<Bytes>()(path) % tree_.parts == tree_.part; }
+
   void check(Client& client, const Copy& copy) {
+    if (copy.shared_levels > 0 && !isOwn(copy.path)) return share(client, copy);
     Observation seen;
     if (const Errno error = observe(client, copy.id, seen)) failSystem("cannot read " + copy.path, error);
     const bool directory = seen.attributes.type == FileType::kDirectory;
@@ -87,23 +93,41 @@ class RestoreCheck {
       if (!objection || copy.originals.size() == 1) restored_.add(*history_.numberOf(original));
     }
     if (!matched) trial_.object(copy.originals.back(), *objection, copy.path);
-    if (directory) addPage(copy, 0);
+    if (directory) copy.shared_levels > 0 ? share(client, copy) : addPage(copy, 0);
   }
 
-  void addPage(const Copy& directory, uint64_t cookie) {
+  static Page list(Client& client, const Copy& directory, uint64_t cookie) {
+    Page page;
+    if (const Errno error = client.list(directory.id, cookie, kPageEntries, page))
+      failSystem("cannot list " + directory.path, error);
+    return page;
+  }
+
+  // Each part takes a range of a large directory's cookies, with all that is below those names.
+  void share(Client& client, Copy directory) {
+    if (list(client, directory, 0).resume == kEndCookie) return addPage(directory, 0);
+    directory.shared_levels = 0;
+    const uint64_t each = kEndCookie / tree_.parts;
+    const Page next = tree_.part + 1 < tree_.parts ? list(client, directory, each * (tree_.part + 1)) : Page();
+    addPage(directory, each * tree_.part, next.entries.empty() ? Bytes() : next.entries[0].name);
+  }
+
+  // It stops before the name `end`.
+  void addPage(const Copy& directory, uint64_t cookie, const Bytes& end = {}) {
     crew_.add([=, this](Crew::Clients& clients) {
-      Page page;
-      if (const Errno error = clients[0]->list(directory.id, cookie, kPageEntries, page)) {
-        failSystem("cannot list " + directory.path, error);
-      }
-      if (page.resume != kEndCookie) addPage(directory, page.resume);
+      Page page = list(*clients[0], directory, cookie);
+      const auto last = std::ranges::find(page.entries, end, &ListedEntry::name);
+      if (last == page.entries.end() && page.resume != kEndCookie) addPage(directory, page.resume, end);
+      page.entries.erase(last, page.entries.end());
       // What could not be listed keeps the names that it once had.
       const bool unseen = std::ranges::any_of(directory.originals, [this](Id id) { return trial_.unseen(id); });
       const Window window{unseen ? 0 : trial_.window.from, trial_.window.to};
       parallelFor(page.entries.size(), kEntriesInFlight, [&](size_t index) {
         const ListedEntry& listed = page.entries[index];
-        const Copy copy{directory.path + "/" + listed.name, listed.entry.id,
-                        originalsOf(directory, listed.name, window)};
+        Copy copy{directory.path + "/" + listed.name, listed.entry.id, originalsOf(directory, listed.name, window)};
+        if (directory.shared_levels > 0 && listed.entry.type == FileType::kDirectory)
+          copy.shared_levels = directory.shared_levels - 1;
+        if (directory.shared_levels > 0 && copy.shared_levels == 0 && !isOwn(copy.path)) return;
         if (!copy.originals.empty()) return check(*clients[0], copy);
         const std::vector<Id> former = originalsOf(directory, listed.name, {0, trial_.window.to});
         const Objection objection{former.empty() ? "stray" : "stale", "nothing had this name during the run"};

@@ -185,7 +185,7 @@ std::optional<Objection> Trial::examineAsHeir(Id id, Window when, Claim claim) c
   return Objection{"torn", "it has a copy of nothing that had its name"};
 }
 
-bool Trial::owed(Id id) const {
+bool Trial::outstanding(Id id) const {
   if (id == root) return true;
   const Tenures tenures = history.tenures(id, window);
   const bool existed =

@@ -43,7 +43,7 @@ class Trial : public Circumstances {
 
   // Whether the object was below the root for the whole run, so that the snapshot must have it.
   // Without a proof, that is promised only where nothing above it moved.
-  bool owed(Id id) const;
+  bool outstanding(Id id) const;
   // Whether the claim is true of the object, or for an heir of a file that had its name.
   std::optional<Objection> examine(const Listed& listed, Window when, Claim claim) const;
   // Whether the claim is true of any file that has had one of this one's names.
@@ -153,6 +153,8 @@ struct RestoredTree {
   Url url;
   bool sample = false;  // only some paths were restored
   bool any_servers = false;
+  unsigned part = 0;  // of so many, which check one restore together
+  unsigned parts = 1;
 };
 
 // Checks a restore of the snapshot, byte by byte.

@@ -19,14 +19,6 @@ FileType typeOf(mode_t mode) {
 }
 off_t offsetOf(uint64_t cookie) { return static_cast<off_t>(std::min<uint64_t>(cookie, kEndOffset)); }
 
-// Leaves the type unknown if the reply has only the entry.
-void readFound(ByteView reply, void* result) {
-  Inode& inode = *static_cast<Inode*>(result);
-  Decoder in(reply);
-  inode.id = in.get<Entry>().id;
-  if (!in.done()) in.get(inode);
-}
-
 void negotiate(void*, fuse_conn_info* connection) {
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_AUTO_INVAL_DATA);
   connection->want |= FUSE_CAP_EXPORT_SUPPORT;
@@ -110,13 +102,7 @@ fuse_entry_param Mount::entryOf(const Inode& inode) { return {.ino = nodes_.node
 void Mount::lookUp(fuse_req_t request, Node parent, const char* name) {
   Inode inode{nodes_.idOf(parent)};
   // The kernel asks for "." and ".." to open a file handle.
-  if (ByteView(name) != ".") {
-    require(ByteView(name).size() > kMaxNameBytes ? ENAMETOOLONG : 0);
-    Batch batch;
-    Channel& server = client_.channel(serverOfName(inode.id, name, client_.cluster().metadata_servers.size()));
-    batch.send(server, CachedLookUp{inode.id, name, nodes_.holder()}, readFound, &inode);
-    require(batch.wait());
-  }
+  if (ByteView(name) != ".") require(client_.lookUp(inode.id, name, nodes_.holder(), inode));
   const fuse_entry_param found = entryOf(inode.attributes.type == FileType::kUnknown ? inodeOf(inode.id) : inode);
   fuse_reply_entry(request, &found);
 }

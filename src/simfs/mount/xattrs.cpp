@@ -21,6 +21,9 @@ struct DataVersion {
 };
 constexpr unsigned kGetDataVersion = _IOR('f', 218, DataVersion);
 
+// As on Lustre, it is never listed. No ioctl reaches a symlink or a special file.
+constexpr ByteView kProjectXattr = "trusted.projid";
+
 // A size of zero asks how much room is needed.
 void replyBytes(fuse_req_t request, ByteView bytes, size_t room) {
   if (room == 0) {
@@ -86,6 +89,8 @@ void Mount::getXattr(fuse_req_t request, Node node, const char* name, size_t siz
     require(text.empty() ? ENODATA : 0);
     return replyBytes(request, text, size);
   }
+  if (name == kProjectXattr)
+    return replyBytes(request, std::to_string(inodeOf(nodes_.idOf(node)).attributes.project), size);
   const std::vector<Xattr> xattrs = xattrsOf(node);
   const auto found = std::ranges::find(xattrs, name, &Xattr::name);
   require(found == xattrs.end() ? ENODATA : 0);
@@ -101,6 +106,10 @@ void Mount::listXattrs(fuse_req_t request, Node node, size_t size) {
 void Mount::setXattr(fuse_req_t request, Node node, const char* name, const char* value, size_t size, int flags) {
   if (ByteView(name) == kSimfsLayoutXattr) {
     setLayout(node, {value, size});
+  } else if (name == kProjectXattr) {
+    uint32_t project = 0;
+    require(layout_text::parse({value, size}, project) ? 0 : EINVAL);
+    require(client_.setAttributes(nodes_.idOf(node), {.project = project}));
   } else if (name == kAccessAcl) {
     setAccessAcl(nodes_.idOf(node), {value, size});
   } else {

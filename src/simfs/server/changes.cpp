@@ -98,7 +98,9 @@ Errno Plan::create(const Create& request) {
   if (type != FileType::kSymlink) attributes.link_target.clear();
   if (attributes.link_target.size() > kMaxLinkTargetBytes) return ENAMETOOLONG;
   if (const Errno error = checkXattrs(attributes.xattrs)) return error;
+  if (const Errno error = checkFence(request.fence)) return error;
   if (const Errno error = getFreeName(request.directory, request.name)) return error;
+  const bool stays_here = attributes.layout.native == kOnParentsServer;
   if (const Errno error = layOut(request, attributes)) return error;
   attributes.mode &= kModeBits;
   attributes.links = 1;
@@ -109,7 +111,8 @@ Errno Plan::create(const Create& request) {
   if (!serial_) serial_ = uint64_t{home_.server} << kCounterBits | home_.counters.objects++;
   if (type == FileType::kDirectory) {
     const uint32_t stripes = std::max(1U, attributes.layout.directory_stripes);
-    made.id = makeId(*serial_, true, below(mix(*serial_ + 1), home_.shape.metadata_servers), stripes);
+    const uint32_t server = stays_here ? home_.server : below(mix(*serial_ + 1), home_.shape.metadata_servers);
+    made.id = makeId(*serial_, true, server, stripes);
     made.parent = request.directory;
   } else {
     made.id = makeId(*serial_, true, home_.server);
@@ -143,7 +146,9 @@ Errno Plan::dropLink(Id id) {
   return 0;
 }
 
-Errno Plan::unlink(Id directory, ByteView name) {
+Errno Plan::unlink(const Unlink& request) {
+  const auto [directory, name, fence] = request;
+  if (const Errno error = checkFence(fence)) return error;
   Entry entry;
   if (const Errno error = getName(directory, name, entry)) return error;
   if (entry.id == 0) return ENOENT;

@@ -16,7 +16,7 @@ class DataServer : public Server {
  private:
   Errno handle(Request& request, Bytes& out) override {
     occupySlot(request);
-    if (request.op == Op::kChangeData) return write(request);
+    if (request.op == Op::kChangeData) return write(request, out);
     if (request.op == Op::kGetChangeTime) {
       const uint32_t index = config_.server - config_.shape.metadata_servers;
       Encoder(out).put(ChangeTimes{.data = {{index, changeTime(valueOf(request.body))}}});
@@ -61,7 +61,7 @@ class DataServer : public Server {
     return 0;
   }
 
-  Errno write(Request& request) {
+  Errno write(Request& request, Bytes& out) {
     const auto asked = decode<ChangeData>(request.body);
     const bool fits = asked.bytes.size() <= kMaxTransferBytes && asked.offset <= kMaxFileBytes;
     if (!fits || asked.kind > DataEvent::kForgetMtime || asked.bytes.empty() == (asked.kind == DataEvent::kWrite)) {
@@ -73,6 +73,7 @@ class DataServer : public Server {
     journal_.add(Note::kData, stamp, event);
     apply(event, journal_.end());
     noteAnswered(request, 0);
+    Encoder(out).put(event.time);
     transfer(request, asked.bytes.size());
     stats_.bytes_written += asked.bytes.size();
     return 0;

@@ -18,10 +18,8 @@ Errno Plan::run(Op op, ByteView request) {
       return create(decode<Create>(request));
     case Op::kLink:
       return link(decode<Link>(request));
-    case Op::kUnlink: {
-      const auto place = decode<Named<Op::kUnlink>>(request);
-      return unlink(place.directory, place.name);
-    }
+    case Op::kUnlink:
+      return unlink(decode<Unlink>(request));
     case Op::kRename:
       return rename(decode<Rename>(request));
     case Op::kSetAttributes:
@@ -48,6 +46,13 @@ Errno Plan::see(uint32_t server, Id id, ByteView name, Sight& sight, bool lock) 
   if (seen == sights.end()) return kNeedsPeer;
   sight = seen->second;
   return sight.error;
+}
+
+// Each server has a stripe of it, and so asks no other.
+Errno Plan::checkFence(Id fence) const {
+  if (fence == 0) return 0;
+  if (stripesOf(fence) != home_.shape.metadata_servers) return EINVAL;
+  return home_.locks.hides(fence) ? EAGAIN : home_.names.checkDirectory(fence);
 }
 
 Errno Plan::getName(Id directory, ByteView name, Entry& entry) {

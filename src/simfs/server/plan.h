@@ -51,7 +51,7 @@ class Plan {
   Errno openForWriting(Id id);
   Errno create(const Create& request);
   Errno link(const Link& request);
-  Errno unlink(Id directory, ByteView name);
+  Errno unlink(const Unlink& request);
   Errno rename(const Rename& request);
   Errno exchange(const Rename& request, Entry moved, Entry other);
   Errno setAttributes(const SetAttributes& request);
@@ -62,6 +62,7 @@ class Plan {
   Errno dropLink(Id id);
 
   Errno see(uint32_t server, Id id, ByteView name, Sight& sight, bool lock = true);
+  Errno checkFence(Id fence) const;
   Errno getName(Id directory, ByteView name, Entry& entry);
   Errno getFreeName(Id directory, ByteView name);
   // Of a directory, from all stripes: the latest times, and whether all are empty.

@@ -183,7 +183,7 @@ class FanotifyLog : public ChangeLog {
     const sockaddr_un address = addressOf(reader);
     if (!watch || ::bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
         ::listen(listener.get(), SOMAXCONN) != 0) {
-      if (errno == EADDRINUSE) return "the change log had a gap before the walk began";
+      if (errno == EADDRINUSE) return "the kernel's reports of changes had a gap before the walk began";
       return fmt::format("fanotify cannot be used: {}", std::generic_category().message(errno));
     }
     recorder_.emplace(std::move(listener), std::move(watch), root_, volume_);

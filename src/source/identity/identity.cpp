@@ -48,14 +48,15 @@ class InodeIdentity : public Identity {
   Node open(ObjectId id, int flags) const override { return openByHandle(*mount_, volume_.handleOf(id), flags); }
 
   Bytes source(const Node& root) const override { return filesystemName(volume_, root) + encodedId(root); }
-  Kinship kinship(const Node& root, ByteView earlier) const override {
+  SourceMatch source_match(const Node& root, ByteView earlier) const override {
     if (earlier.find(kSnapshotMark) != ByteView::npos) {
-      return kinshipAcross(root, earlier.substr(0, earlier.find(kInstanceMark)));
+      return matchAcross(root, earlier.substr(0, earlier.find(kInstanceMark)));
     }
     const Bytes id = encodedId(root);
-    if (!earlier.ends_with(id)) return Kinship::kOther;
+    if (!earlier.ends_with(id)) return SourceMatch::kOther;
     earlier.remove_suffix(id.size());
-    return isSameFilesystem(earlier, filesystemName(volume_, root), volume_.mount()) ? Kinship::kSame : Kinship::kOther;
+    return isSameFilesystem(earlier, filesystemName(volume_, root), volume_.mount()) ? SourceMatch::kSame
+                                                                                     : SourceMatch::kOther;
   }
 
  protected:
@@ -65,17 +66,17 @@ class InodeIdentity : public Identity {
   }
 
   // Between a live tree and a snapshot, in either order. `other` ends with its root's id.
-  Kinship kinshipAcross(const Node& root, ByteView other) const {
+  SourceMatch matchAcross(const Node& root, ByteView other) const {
     if (volume_.traits().isCeph()) {
       // But ceph-fuse numbers the top of its mount 1, which it does not do in a snapshot.
       const Bytes name = filesystemName(volume_, root);
       const Bytes own = encodedId(root);
-      if (other == name + own || other == name + Bytes(kSnapshotMark) + own) return Kinship::kSame;
+      if (other == name + own || other == name + Bytes(kSnapshotMark) + own) return SourceMatch::kSame;
     }
     // On btrfs a snapshot's root has the inode number and the generation that it had in the live tree.
     const Bytes id = encode(decode<ObjectId>(encodedId(root)).low);
-    if (volume_.traits().handles == Traits::kBtrfs && !other.ends_with(id)) return Kinship::kOther;
-    return other.starts_with(nameInSnapshots(volume_, root)) ? Kinship::kRenumbered : Kinship::kOther;
+    if (volume_.traits().handles == Traits::kBtrfs && !other.ends_with(id)) return SourceMatch::kOther;
+    return other.starts_with(nameInSnapshots(volume_, root)) ? SourceMatch::kRenumbered : SourceMatch::kOther;
   }
 
   const Volume& volume_;
@@ -90,14 +91,14 @@ Bytes placeOf(const Volume& volume, const Node& root) {
   return Bytes(kPathMark) + pathInFilesystem(volume, root) + '\0';
 }
 
-Kinship kinshipByPlace(const Volume& volume, const Node& root, ByteView earlier, ByteView now) {
-  if (earlier == now) return Kinship::kSame;
+SourceMatch matchByPlace(const Volume& volume, const Node& root, ByteView earlier, ByteView now) {
+  if (earlier == now) return SourceMatch::kSame;
   const Bytes name = filesystemName(volume, root);
   const size_t mark = earlier.find(kPathMark);
-  if (mark == ByteView::npos) return earlier.starts_with(name) ? Kinship::kRenumbered : Kinship::kOther;
-  if (!isSameFilesystem(earlier.substr(0, mark), name, volume.mount())) return Kinship::kOther;
-  if (earlier.substr(mark) == now.substr(name.size())) return Kinship::kSame;
-  return earlier.substr(mark).starts_with(placeOf(volume, root)) ? Kinship::kRenumbered : Kinship::kOther;
+  if (mark == ByteView::npos) return earlier.starts_with(name) ? SourceMatch::kRenumbered : SourceMatch::kOther;
+  if (!isSameFilesystem(earlier.substr(0, mark), name, volume.mount())) return SourceMatch::kOther;
+  if (earlier.substr(mark) == now.substr(name.size())) return SourceMatch::kSame;
+  return earlier.substr(mark).starts_with(placeOf(volume, root)) ? SourceMatch::kRenumbered : SourceMatch::kOther;
 }
 
 class FidIdentity : public InodeIdentity {
@@ -128,8 +129,8 @@ class FidIdentity : public InodeIdentity {
   Bytes source(const Node& root) const override {
     return filesystemName(volume_, root) + placeOf(volume_, root) + encodedId(root);
   }
-  Kinship kinship(const Node& root, ByteView earlier) const override {
-    return kinshipByPlace(volume_, root, earlier, source(root));
+  SourceMatch source_match(const Node& root, ByteView earlier) const override {
+    return matchByPlace(volume_, root, earlier, source(root));
   }
 
  private:
@@ -160,12 +161,12 @@ class SnapshotIdentity : public InodeIdentity {
     return nameInSnapshots(volume_, root) + Bytes(kSnapshotMark) + names_.origin + encodedId(root) +
            Bytes(kInstanceMark) + names_.instance;
   }
-  Kinship kinship(const Node& root, ByteView earlier) const override {
-    if (areSnapshotsOfOneTree(earlier, source(root))) return Kinship::kSame;
+  SourceMatch source_match(const Node& root, ByteView earlier) const override {
+    if (areSnapshotsOfOneTree(earlier, source(root))) return SourceMatch::kSame;
     // Up to release 0.6.0, a snapshot of CephFS had no instance, and other ids.
     const bool is_across =
         earlier.find(kSnapshotMark) == ByteView::npos || (isOfCeph() && earlier.ends_with(kInstanceMark));
-    return is_across ? kinshipAcross(root, earlier) : Kinship::kOther;
+    return is_across ? matchAcross(root, earlier) : SourceMatch::kOther;
   }
 
  private:
@@ -192,10 +193,10 @@ class PathIdentity : public Identity {
   Bytes source(const Node& root) const override {
     return filesystemName(volume_, root) + (root_ == RootKind::kView ? Bytes(kPathMark) : placeOf(volume_, root));
   }
-  Kinship kinship(const Node& root, ByteView earlier) const override {
-    if (root_ == RootKind::kView) return earlier.starts_with(source(root)) ? Kinship::kSame : Kinship::kOther;
+  SourceMatch source_match(const Node& root, ByteView earlier) const override {
+    if (root_ == RootKind::kView) return earlier.starts_with(source(root)) ? SourceMatch::kSame : SourceMatch::kOther;
     const bool was_view = earlier == filesystemName(volume_, root) + Bytes(kPathMark);
-    return was_view ? Kinship::kSame : kinshipByPlace(volume_, root, earlier, source(root));
+    return was_view ? SourceMatch::kSame : matchByPlace(volume_, root, earlier, source(root));
   }
 
  private:

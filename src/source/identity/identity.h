@@ -29,9 +29,9 @@ class Identity {
   // Whether an object can be given a new id, so that the death of an id is not that of its object.
   virtual bool renumbers() const { return false; }
 
-  // As SourceInfo::identity and Source::kinship(), for a source whose root is `root`.
+  // As SourceInfo::identity and Source::source match(), for a source whose root is `root`.
   virtual Bytes source(const Node& root) const = 0;
-  virtual Kinship kinship(const Node& root, ByteView earlier) const = 0;
+  virtual SourceMatch source_match(const Node& root, ByteView earlier) const = 0;
 };
 
 // The arguments of these must outlive the result.

@@ -26,7 +26,8 @@ std::optional<Time> timeOfCephSnapshot(const Node& node, const Traits& traits) {
   return told && made.seconds > 0 ? std::optional(made) : std::nullopt;
 }
 
-CephSnapshot::CephSnapshot(const Node& root, const Traits& traits, Time made) : traits_(traits), made_(made) {
+CephSnapshot::CephSnapshot(const Node& root, const Traits& traits, Time made)
+    : traits_(traits), made_(made), root_(checked(root.open(".", O_PATH))) {
   const Bytes path = root.realPath();
   Node above = root.open("..", O_PATH);
   for (size_t top_ends = path.size(); top_ends > 0; top_ends = path.rfind('/', top_ends - 1)) {
@@ -40,9 +41,12 @@ CephSnapshot::CephSnapshot(const Node& root, const Traits& traits, Time made) : 
   }
 }
 
-// Only a listing asks the server.
+// A client answers a lookup or a status from its cache. It asks the server for a listing, and for recursive statistics.
 bool CephSnapshot::isRemoved() const {
-  if (!siblings_) return false;
+  if (!siblings_) {
+    const int error = Dispatcher::guarded([&] { root_.xattr("ceph.dir.rctime"); }).error;
+    return error == ENOENT || error == ESTALE;
+  }
   bool found = false;
   listAll(siblings_, [&](const DirectoryEntry& entry) {
     const Node each = siblings_.open(entry.name.c_str(), O_PATH);

@@ -40,6 +40,7 @@ class CephSnapshot {
  private:
   const Traits& traits_;
   Time made_;
+  Node root_;
   // `.snap`, and the root's live directory. Both are empty if the snapshot is mounted by itself.
   Node siblings_;
   Node live_;

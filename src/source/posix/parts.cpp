@@ -145,6 +145,8 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   if (one_root) info.birth = birthOf(parts.volume, root);
   if (traits.handles == Traits::kFuse || !traits.known) info.capacity = capacityOf(parts.volume, root, traits.pool);
   info.is_pool = traits.pool;
+  if (struct statfs about{}; traits.local && ::fstatfs(root.fd(), &about) == 0 && about.f_files > 0)
+    info.inodes = about.f_files - about.f_ffree;
   const std::string& device = mount.device;
   if (const size_t colon = device.rfind(':'); colon != std::string::npos) info.server = device.substr(0, colon);
 }

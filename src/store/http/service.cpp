@@ -9,6 +9,7 @@
 #include "base/host_names.h"
 #include "base/retry.h"
 #include "store/http/proxy.h"
+#include "store/overloaded.h"
 #include "store/write_blocked.h"
 
 namespace sheaf {
@@ -26,6 +27,7 @@ constexpr Duration kProbeLifetime = 10s;
 // A request leaves an endpoint that is down after this much silence, if there is another to go to.
 constexpr Duration kLeastSilence = 1200ms;
 constexpr Duration kLastResortSilence = 8s;
+constexpr int kProbeInUsualDelays = 2;
 constexpr int kSilenceInUsualDelays = 4;
 constexpr Duration kDelayHalfLife = 10s;
 // A request that is quiet for this long follows one that was answered promptly. It doubles with each such move.
@@ -38,8 +40,11 @@ constexpr Duration kAlwaysLate = 8s;
 constexpr Duration kWarnAfter = 10s;
 constexpr Duration kPingAfter = 3s;
 constexpr Duration kFrozenAfterPing = 2s;
+constexpr Duration kLatestPing = kWarnAfter - kFrozenAfterPing - 1s;
 constexpr Duration kPingLasts = 1min;
 constexpr Duration kBlocksRemembered = 10min;
+constexpr Duration kGraceAfterWitness = 2s;
+constexpr uint64_t kLargestWitnessBytes = 8 * kMiB;
 constexpr Duration kForeignRemembered = 10min;
 
 constexpr Duration kLongestLookUp = 30s;
@@ -54,7 +59,7 @@ constexpr Duration kMaxBackoff = 1s;
 }  // namespace
 
 HttpService::HttpService(Options options)
-    : options_(std::move(options)), turn_(randomNumber()), usual_delay_(kDelayHalfLife) {
+    : options_(std::move(options)), turn_(randomNumber()), usual_delay_(kDelayHalfLife), lateness_(options_.endpoints) {
   for (const std::string& url : options_.endpoints) {
     endpoints_.push_back({.url = url, .route = options_.connection.direct ? "" : throughProxy(proxyFor(url))});
   }
@@ -82,10 +87,12 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
   const absl::Cleanup leave = [this] { window_.leave(); };
   const Instant began = now();
   Call call{request, is_own};
-  if (request.endpoint && !endpoints_.at(*request.endpoint).down) call.better = &endpoints_[*request.endpoint];
+  if (request.endpoint && !endpoints_.at(*request.endpoint).down && !lateness_.resting(request)[*request.endpoint])
+    call.better = &endpoints_[*request.endpoint];
   Duration backoff = kFirstBackoff;
+  bool is_declined = false;
   for (size_t attempts = 0;;) {
-    Endpoint& endpoint = call.better != nullptr ? *call.better : choose();
+    Endpoint& endpoint = call.better != nullptr ? *call.better : choose(request);
     call.better = nullptr;
     // Callers repeat what has failed, so while no endpoint is well, a first attempt is a repeat too.
     const bool is_extra = attempts > 0 || endpoint.down;
@@ -94,7 +101,9 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
       call.repeat_paid = false;
       ++attempts;
       if (attempt(endpoint, call, is_extra, response)) return response;
+      if (request.once && response.begun && call.better != nullptr) throw KeySpent(response.failure);
       if (request.once) throwIfUndecided(endpoint, request, response);
+      is_declined |= options_.is_declined && options_.is_declined(request, response);
       if (call.better != nullptr) continue;
       // What never reached a server costs none anything. A server that has answered is given a moment.
       call.repeat_paid |= response.unsent;
@@ -102,8 +111,10 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
     }
     if (response.lasting || now() - std::max(began, served_) > kPatience ||
         now() - began > kPatienceWhileOthersAreServed) {
-      fail(response.lasting ? Fault::kFailed : Fault::kUnavailable, "cannot use {} at {}{}: {}{}", options_.name,
-           endpoint.url, endpoint.route, endpoint.failure, blameFrozen());
+      const std::string message = fmt::format("cannot use {} at {}{}: {}{}", options_.name, endpoint.url,
+                                              endpoint.route, endpoint.failure, blameFrozen());
+      if (is_declined && !response.lasting) throw Overloaded(message);
+      throw Error(response.lasting ? Fault::kFailed : Fault::kUnavailable, message);
     }
     sleepFor(backoff / 2 + Duration(randomNumber() % backoff.count()));
     backoff = std::min(2 * backoff, kMaxBackoff);
@@ -113,11 +124,15 @@ HttpResponse HttpService::send(const HttpRequest& request, const IsOwnFailure& i
 std::optional<HttpResponse> HttpService::sendElsewhere(const HttpRequest& request, size_t not_to) {
   window_.enter();
   const absl::Cleanup leave = [this] { window_.leave(); };
-  for (size_t step = 1; step < endpoints_.size(); ++step) {
-    Endpoint& endpoint = endpoints_[(not_to + step) % endpoints_.size()];
-    Call call{request};
-    HttpResponse response;
-    if (!endpoint.down && attempt(endpoint, call, /*is_extra=*/false, response)) return response;
+  const std::vector<bool> resting = lateness_.resting(request);
+  for (const bool rests : {false, true}) {
+    for (size_t step = 1; step < endpoints_.size(); ++step) {
+      const size_t i = (not_to + step) % endpoints_.size();
+      Call call{request};
+      HttpResponse response;
+      if (resting[i] == rests && !endpoints_[i].down && attempt(endpoints_[i], call, /*is_extra=*/false, response))
+        return response;
+    }
   }
   return std::nullopt;
 }
@@ -125,7 +140,7 @@ std::optional<HttpResponse> HttpService::sendElsewhere(const HttpRequest& reques
 HttpResponse HttpService::tryAt(size_t endpoint, const HttpRequest& request) {
   window_.enter();
   const absl::Cleanup leave = [this] { window_.leave(); };
-  Call call{request};
+  Call call{.request = request, .has_left_late = true};
   Duration quiet{};
   return exchange(endpoints_.at(endpoint), call, quiet);
 }
@@ -136,11 +151,15 @@ void HttpService::askEach(const std::function<void(const Ask&)>& body) {
   parallelFor(endpoints_.size(), kMaxRequests, [&](size_t i) {
     Endpoint& endpoint = endpoints_[i];
     const Ask ask = [&](const HttpRequest& request) {
+      if (isSpared(endpoint, request)) fail(Fault::kUnavailable, "{} is late", endpoint.url);
       window_.enter();
       const absl::Cleanup leave = [this] { window_.leave(); };
       Call call{request};
       HttpResponse response;
       if (attempt(endpoint, call, /*is_extra=*/false, response)) return response;
+      // It is this endpoint's answer that is wanted.
+      call.better = nullptr;
+      if (call.has_left_late && attempt(endpoint, call, /*is_extra=*/true, response)) return response;
       fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
     };
     if (endpoint.down) advanceProbe(endpoint);
@@ -148,10 +167,21 @@ void HttpService::askEach(const std::function<void(const Ask&)>& body) {
   });
 }
 
+bool HttpService::isSpared(const Endpoint& endpoint, const HttpRequest& request) const {
+  const std::vector<bool> resting = lateness_.resting(request);
+  const auto is_asked = [&](const Endpoint& other) { return !other.down && !resting[indexOf(other)]; };
+  return request.when_late == WhenLate::kGoesAgain && resting[indexOf(endpoint)] &&
+         2 * std::ranges::count_if(endpoints_, is_asked) > std::ssize(endpoints_);
+}
+
 bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpResponse& response) {
   const Instant sent = now();
   Duration quiet{};
   response = exchange(endpoint, call, quiet);
+  response.follows_unanswered |= call.was_unanswered;
+  // With 502 or 504 a balancer has answered in the server's place.
+  call.was_unanswered = response.follows_unanswered || (response.status == 0 && !response.unsent) ||
+                        response.status == 502 || response.status == 504;
   if (call.better != nullptr) return false;
   const std::optional<std::string> failure =
       response.status == 0 ? response.failure : options_.refusal(call.request, response);
@@ -178,9 +208,11 @@ bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpRes
 }
 
 // The least busy of those that are well, taking turns among equals.
-HttpService::Endpoint& HttpService::choose() {
-  const auto rank = [](const Endpoint& endpoint) {
-    return std::tuple(endpoint.foreign(), endpoint.down, endpoint.busy);
+HttpService::Endpoint& HttpService::choose(const HttpRequest& request, const Endpoint* avoided) {
+  const std::vector<bool> resting = lateness_.resting(request);
+  const auto rank = [&](const Endpoint& endpoint) {
+    return std::tuple(endpoint.foreign(), endpoint.down, resting[indexOf(endpoint)], &endpoint == avoided,
+                      endpoint.busy);
   };
   Endpoint* best = nullptr;
   ++turn_;
@@ -203,33 +235,48 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
   connection->start(endpoint.url, request);
   const Instant sent = now();
   uint64_t moved = 0;
-  for (Instant moved_at = sent;;) {
+  const Lateness::Limits limits = lateness_.limitsOf(request);
+  bool is_late = false;
+  Instant moved_at = sent;
+  // When the connection was last looked at. A busy process may hear of that much later.
+  Instant looked;
+  while (true) {
     bool ended = false;
-    offload([&] { ended = connection->pump(kSlice); });
+    offload([&] {
+      ended = connection->pump(kSlice);
+      looked = now();
+    });
     if (ended) break;
     if (connection->bytesMoved() != moved) moved_at = now();
     moved = connection->bytesMoved();
     if (moved > call.furthest) call.advanced = now();
     call.furthest = std::max(call.furthest, moved);
-    if (now() - call.advanced >= kPingAfter) advancePings();
+    if (now() - call.advanced >= std::clamp(limits.late, kPingAfter, kLatestPing)) advancePings();
     if (now() - call.advanced >= kWarnAfter && options_.warn) {
       options_.warn(fmt::format("{} has left a request unanswered for over {} s; still waiting{}", options_.name,
                                 kWarnAfter / 1s, blameFrozen()));
     }
     longest_quiet = std::max(longest_quiet, now() - moved_at);
-    if (now() - moved_at >= std::max(kProbeAfterQuiet, usual_delay_.value())) probeAround(endpoint);
+    if (now() - moved_at >= std::max({kProbeAfterQuiet, kProbeInUsualDelays * usual_delay_.value(), limits.late}))
+      probeAround(endpoint);
+    if (looked - moved_at >= limits.late && !std::exchange(is_late, true))
+      lateness_.noteLate(indexOf(endpoint), request);
     throwIfBlocked(endpoint, call);
-    if (shouldLeave(endpoint, call, moved_at)) {
+    if ((looked - moved_at >= limits.left && leavesLate(endpoint, call)) || shouldLeave(endpoint, call, moved_at)) {
       return {.failure = fmt::format("no answer for {:.1f} s", toSeconds(now() - moved_at)),
               .begun = connection->hasBegun(),
               .silent = true};
     }
   }
   HttpResponse response = connection->takeResponse();
-  response.endpoint = &endpoint - endpoints_.data();
+  response.endpoint = indexOf(endpoint);
+  response.has_overtaken = call.has_left_late || call.moves > 0;
   // One that has failed would only hold on to descriptors, which may be what it lacked.
   if (response.status == 0) return response;
-  if (response.status < 500) usual_delay_.note(std::min(longest_quiet, kLastResortSilence));
+  if (response.status < 500) {
+    usual_delay_.note(std::min(longest_quiet, kLastResortSilence));
+    lateness_.noteAnswer(response.endpoint, request, std::max(longest_quiet, looked - moved_at), is_late);
+  }
   if (response.status < 300 && request.weight > 0 && longest_quiet < kPromptSilence) {
     prompts_[{request.method, std::bit_width(request.weight)}] = {&endpoint, sent, longest_quiet};
   }
@@ -246,19 +293,54 @@ void HttpService::throwIfUndecided(const Endpoint& endpoint, const HttpRequest& 
                                  endpoint.route, response.status == 0 ? response.failure : endpoint.failure));
 }
 
-void HttpService::throwIfBlocked(const Endpoint& endpoint, const Call& call) {
+void HttpService::throwIfBlocked(const Endpoint& endpoint, Call& call) {
   if (!options_.block_limit || call.request.onlyReads() || endpoint.down) return;
   if (now() - blocked_ > kBlocksRemembered) blocks_ = 0;
   // Writes that stood still together are one event.
   const bool known = blocks_ > 0 && call.advanced < blocked_;
   const Duration still = now() - call.advanced;
   if (still < *options_.block_limit * (1 << std::min(blocks_ - (known ? 1 : 0), kMaxDoublings))) return;
+  const uint64_t bytes = std::clamp(call.request.weight, uint64_t{1}, kLargestWitnessBytes);
+  if (witnessed_.sent < call.advanced + still / 2 || witnessed_.bytes < bytes / 2) {
+    if (now() < next_witness_) return;
+    next_witness_ = now() + still;
+    call.witnesses.spawn(
+        [this, &other = choose(call.request, &endpoint), bytes, still] { sendWitness(other, bytes, still / 2); });
+    return;
+  }
+  // The service may just have recovered.
+  if (now() - witnessed_.answered < kGraceAfterWitness) return;
   if (!known) {
     ++blocks_;
     blocked_ = now();
   }
   throw WriteBlocked(
       fmt::format("{} has left a write unanswered for {} s{}", options_.name, still / 1s, blameFrozen()));
+}
+
+// It takes no place in the window, which may be full of the writes in question.
+void HttpService::sendWitness(Endpoint& endpoint, uint64_t bytes, Duration limit) {
+  const Instant sent = now();
+  const Ask ask = [&](const HttpRequest& request) {
+    Call call{request};
+    HttpResponse response;
+    if (attempt(endpoint, call, /*is_extra=*/true, response)) return response;
+    fail(Fault::kUnavailable, "{} does not answer", endpoint.url);
+  };
+  try {
+    if (!within(limit, [&] { options_.write_witness(bytes, ask); })) return;
+    witnessed_ = {sent, now(), bytes};
+    next_witness_ = now();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it proves nothing
+  }
+}
+
+bool HttpService::leavesLate(Endpoint& endpoint, Call& call) {
+  if (call.request.when_late == WhenLate::kWaits || call.has_left_late || !lateness_.payForRepeat(call.request))
+    return false;
+  call.has_left_late = call.repeat_paid = true;
+  call.better = &choose(call.request, &endpoint);
+  return true;
 }
 
 // A request to `endpoint` is unusually quiet.
@@ -315,8 +397,9 @@ void HttpService::advanceProbe(Endpoint& endpoint) {
     endpoint.probed = now();
   }
   if (!endpoint.probe->pump(Duration::zero())) {
-    if (now() - endpoint.probed >= kDownAfterProbe && !endpoint.down) endpoint.failure = "no answer";
-    endpoint.down |= now() - endpoint.probed >= kDownAfterProbe;
+    const Duration patience =
+        std::clamp(kProbeInUsualDelays * usual_delay_.value(), kDownAfterProbe, kProbeLifetime / 2);
+    if (now() - endpoint.probed >= patience && !std::exchange(endpoint.down, true)) endpoint.failure = "no answer";
     return;
   }
   const HttpResponse response = endpoint.probe->takeResponse();

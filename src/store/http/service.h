@@ -6,6 +6,7 @@
 
 #include "base/fading_peak.h"
 #include "store/http/connection.h"
+#include "store/http/lateness.h"
 #include "store/http/load_control.h"
 
 namespace sheaf {
@@ -21,10 +22,15 @@ namespace sheaf {
 // An endpoint may also answer its probe and yet sit on a request, as MinIO does while it waits for a lost
 // member. Such a request is sent again once a later one like it has been answered much sooner, to where that was.
 //
+// A request that is far later than others of its kind goes again without such proof, if its sender allows that. An
+// endpoint that is often late rests.
+//
 // A service that is slow must get fewer requests, and never more. So all probes and repeats share one small budget,
 // and the number in flight shrinks while answers are late or refusals.
 class HttpService {
  public:
+  using Ask = std::function<HttpResponse(const HttpRequest&)>;
+
   struct Options {
     std::string name;  // for messages, as "the S3 store"
     std::vector<std::string> endpoints;
@@ -40,8 +46,11 @@ class HttpService {
     // Whether a refusal shows that its endpoint is not of this service at all. It is then left alone for long.
     // Optional.
     std::function<bool(const HttpResponse&)> is_foreign;
-    // How long a write may stand still at a service that answers, before it throws WriteBlocked. Optional.
+    // How long a write may stand still before it throws WriteBlocked. Optional.
     std::optional<Duration> block_limit;
+    // With that: makes a write of so many bytes that leaves nothing. A write is blocked only if such a one gets
+    // through, and otherwise the service is only slow. `ask` throws Error(kUnavailable) if it fails.
+    std::function<void(uint64_t bytes, const Ask& ask)> write_witness;
     // Hears of requests that have stood still for long. Optional.
     std::function<void(const std::string&)> warn;
     // A target that any server answers at once, whatever the others do. By it, messages name one that is frozen.
@@ -65,8 +74,8 @@ class HttpService {
   void signProbesWith(const AwsKeys& keys) { options_.probe.keys = keys; }
   // For an answer that one endpoint may give wrongly: runs `body` for each that is well, side by side. Its `ask`
   // tries that endpoint once, and throws Error(kUnavailable) if it fails, which ends that call of `body`.
+  // So it does for a read at one that rests, if most others are asked.
   // With a single endpoint there is nobody else to ask, and `body` is not called.
-  using Ask = std::function<HttpResponse(const HttpRequest&)>;
   void askEach(const std::function<void(const Ask& ask)>& body);
 
  private:
@@ -94,10 +103,13 @@ class HttpService {
     IsOwnFailure is_own;
     bool repeat_paid = false;  // its next attempt may go
     unsigned stalls = 0;
+    bool has_left_late = false;
+    bool was_unanswered = false;
     unsigned moves = 0;        // after being overtaken
     Instant advanced = now();  // when it last got further than it had before
     uint64_t furthest = 0;
     Endpoint* better = nullptr;  // where it should go next
+    Group witnesses;  // They outlast an attempt, which moves as soon as one of their writes has overtaken it.
   };
 
   // The last request of a kind that was answered at once.
@@ -109,12 +121,18 @@ class HttpService {
   using Kind = std::pair<std::string, int>;  // the method, and the bits of the weight
 
   void awaitNames();
-  Endpoint& choose();
+  Endpoint& choose(const HttpRequest& request, const Endpoint* avoided = nullptr);
+  bool isSpared(const Endpoint& endpoint, const HttpRequest& request) const;
   // One try, and what the service learns from it. False if `response` is none to return.
   bool attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpResponse& response);
   HttpResponse exchange(Endpoint& endpoint, Call& call, Duration& longest_quiet);
   void throwIfUndecided(const Endpoint& endpoint, const HttpRequest& request, const HttpResponse& response) const;
-  void throwIfBlocked(const Endpoint& endpoint, const Call& call);
+  // `witnesses` last as long as the attempt.
+  void throwIfBlocked(const Endpoint& endpoint, Call& call);
+  void sendWitness(Endpoint& endpoint, uint64_t bytes, Duration limit);
+  // Pays for the next attempt if so.
+  bool leavesLate(Endpoint& endpoint, Call& call);
+  size_t indexOf(const Endpoint& endpoint) const { return &endpoint - endpoints_.data(); }
   void probeAround(Endpoint& endpoint);
   bool shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since);
   Endpoint* overtaker(const HttpRequest& request, Instant quiet_since) const;
@@ -134,6 +152,13 @@ class HttpService {
   Duration least_delay_ = Duration::max();
   unsigned blocks_ = 0;  // each doubles the limit, so that writes which are only slow get through in the end
   Instant blocked_;      // the last one
+  Instant next_witness_;
+  struct {
+    Instant sent;
+    Instant answered;
+    uint64_t bytes = 0;
+  } witnessed_;  // the last witness that got through
+  Lateness lateness_;
   RetryBudget budget_;
   RequestWindow window_;
 };

@@ -38,6 +38,7 @@ S3Client::S3Client(std::string_view location, const AwsProfile& profile)
                 .refusal = s3Refusal,
                 .is_declined = s3Declines,
                 .block_limit = kBlockLimit,
+                .write_witness = std::bind_front(&S3Client::writeWitness, this),
                 .warn = warnUser,
                 .ping = "/minio/health/live"}) {}
 
@@ -47,6 +48,7 @@ bool S3Client::signsBody(ByteView body) const { return !tls_ || body.size() < kO
 HttpRequest S3Client::request(const char* method, std::string target, ByteView body) const {
   const std::string hash = signsBody(body) ? sha256Hex(body) : "UNSIGNED-PAYLOAD";
   HttpRequest made{method, std::move(target), {"x-amz-content-sha256: " + hash}, body};
+  if (made.onlyReads()) made.when_late = WhenLate::kGoesAgain;
   if (!made.onlyReads()) made.headers.emplace_back("Content-Type: application/octet-stream");
   return made;
 }
@@ -86,6 +88,21 @@ HttpResponse S3Client::send(const HttpRequest& request) {
       if (request.once || leaves_blocked_writes_ || blocks == kBlocksWaitedOut) throw;
     }
   }
+}
+
+// A part of an upload that is never completed. Keys that may not begin it have had a prompt answer all the same.
+void S3Client::writeWitness(uint64_t bytes, const HttpService::Ask& ask) {
+  const std::string target = address_.objectTarget(stored::kMarkers.key("probe-" + randomName()));
+  const HttpService::Ask send = signing(ask);
+  pugi::xml_document answer;
+  answer.load_string(send(request("POST", target + "?uploads=")).body.c_str());
+  const std::string id = escapeUrlPart(answer.document_element().child_value("UploadId"));
+  if (id.empty()) return;
+  const Bytes zeros(bytes, '\0');
+  HttpRequest part = request("PUT", fmt::format("{}?partNumber=1&uploadId={}", target, id), zeros);
+  part.weight = bytes;
+  send(part);
+  send(request("DELETE", fmt::format("{}?uploadId={}", target, id)));
 }
 
 void S3Client::awaitListings() {

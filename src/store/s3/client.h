@@ -18,9 +18,12 @@ class S3Client {
   HttpService& service() { return service_; }
   bool hasSeenBucket() const { return bucket_seen_; }
   bool hasSeenVersions() const { return versioned_; }
-  // These two go by a server's own word, since a balancer in front of MinIO may give any other.
+  // These three go by a server's own word, since a balancer in front of MinIO may give any other.
   bool bearsRepeatedWrites() const { return server_ == "AmazonS3" || server_.starts_with("Ceph Object Gateway"); }
   bool speaksWithMinio() const { return server_.starts_with("MinIO"); }
+  // A part that comes late replaces the same bytes before the completion, or finds no upload. Other servers may free
+  // what the object is being made of. MinIO first deletes the part that is there.
+  bool keepsPartsFromCompletions() const { return server_ == "AmazonS3"; }
   bool leavesBlockedWrites() const { return leaves_blocked_writes_; }
   void leaveBlockedWrites() { leaves_blocked_writes_ = true; }
 
@@ -36,6 +39,8 @@ class S3Client {
   void awaitListings();
 
  private:
+  void writeWitness(uint64_t bytes, const HttpService::Ask& ask);
+
   S3Address address_;
   std::string region_;
   AwsKeySource keys_;

@@ -93,10 +93,14 @@ void S3Remover::removeBatch(const std::vector<ObjectVersion>& objects) {
   HttpRequest deletion = client_.request("POST", client_.address().bucketTarget() + "?delete=", body);
   deletion.headers.push_back(md5Header({&deletion.body, 1}));
   deletion.result = "DeleteResult";
+  // One that came late could remove what has since been stored under the same key.
+  if (std::ranges::all_of(objects, [](const ObjectVersion& each) { return isPassingState(each.key); }))
+    deletion.when_late = WhenLate::kGoesAgain;
   const HttpResponse first = client_.send(deletion);
   requireRemoved(first);
   // A member of MinIO that has just started can remove only the shards that it sees, and then takes the object for
-  // gone (journal/bugs/twins-that-outlive-a-removal.md). A run's states are many, and nothing reads one that stays.
+  // gone (journal/bugs/stores/twins-that-outlive-a-removal.md). A run's states are many, and nothing reads one that
+  // stays.
   if (std::ranges::all_of(objects, [](const ObjectVersion& each) { return stored::kRunStates.has(each.key); })) return;
   const auto elsewhere = [&](const HttpRequest& again) {
     return client_.service().sendElsewhere(again, first.endpoint).value_or(first);

@@ -35,6 +35,8 @@ struct S3Object {
   std::function<bool(const S3Completion& completion)> complete;
   // After either, whether another upload may take this one's place.
   std::function<bool()> may_begin_again;
+  // Whether the completed object has the part that begins there. If not, the object must be written again.
+  std::function<bool(uint64_t offset)> verify_part;
 };
 
 std::unique_ptr<Upload> makeS3Upload(S3Object object);

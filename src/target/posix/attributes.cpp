@@ -12,6 +12,7 @@
 #include "posix/dispatcher.h"
 #include "posix/layouts.h"
 #include "posix/lustre_children.h"
+#include "posix/lustre_hints.h"
 #include "posix/project_ids.h"
 #include "target/xattrs.h"
 
@@ -220,10 +221,13 @@ class Applier {
     Attributes& now = result_.attributes;
     if (reachesProjectOfSpecial(traits)) return setProjectIfOther();
     if (givesProjectToSpecial(traits)) now.project = inherited_project_.value_or(kUnknownProject);
-    if (traits.handles != Traits::kLustre) return;
-    now.project = lustre::projectOfSpecial(node_);
-    if (!hasSameProject(now, wanted_) && note(lustre::setProjectOfSpecial(node_, wanted_.project)) == 0)
-      now.project = wanted_.project;
+    const bool is_lustre = traits.handles == Traits::kLustre;
+    if (!is_lustre && traits.handles != Traits::kSimfs) return;
+    now.project = is_lustre ? lustre::projectOfSpecial(node_) : cachedLustreProject(node_).value_or(0);
+    if (hasSameProject(now, wanted_)) return;
+    const int error = is_lustre ? lustre::setProjectOfSpecial(node_, wanted_.project)
+                                : node_.setXattr("trusted.projid", std::to_string(wanted_.project));
+    if (note(error) == 0) now.project = wanted_.project;
   }
 
   void setProjectIfOther() {

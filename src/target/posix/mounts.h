@@ -44,6 +44,8 @@ class TargetMounts {
         dispatcher_.local() ? perform(call) : window.run(perform, call, load == Load::kBulk ? 4 * kMiB : 0);
     if (!outcome.ok()) throw TargetError{outcome.error};
   }
+  void discountRead(uint64_t bytes) { dispatcher_.discountRead(bytes); }
+  bool isLocal() const { return dispatcher_.local(); }
   size_t width() const { return dispatcher_.width(); }
 
   const TargetOptions options;

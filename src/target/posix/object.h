@@ -17,10 +17,4 @@ inline bool isSameObject(const Status& one, const Status& other) {
          one.stx_dev_minor == other.stx_dev_minor;
 }
 
-// It blocks, and returns 0 or an errno.
-int makeDirectory(TargetMounts& mounts, const Node& parent, const Volume& volume, const Bytes& name,
-                  const Attributes& attributes);
-// What making it could not do.
-void completeDirectory(const Node& made, const Attributes& attributes);
-
 }  // namespace sheaf::posix

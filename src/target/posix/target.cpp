@@ -3,7 +3,10 @@
 
 #include <sys/statvfs.h>
 
+#include <atomic>
+
 #include "source/identity/filesystem.h"
+#include "target/posix/creation.h"
 #include "target/posix/object.h"
 #include "target/posix/path.h"
 #include "target/posix/posix.h"
@@ -18,7 +21,7 @@ Node makeMissing(FollowedPath way, const TargetOptions& options, const Attribute
   for (const Bytes& name : way.missing) {
     const Node& parent = way.reached;
     const bool last = &name == &way.missing.back();
-    const int error = last ? makeDirectory(mounts, parent, mounted.volume, name, root)
+    const int error = last ? makeDirectory(parent, mounted.volume, name, root, options)
                            : (::mkdirat(parent.fd(), name.c_str(), ACCESSPERMS) == 0 ? 0 : errno);
     if (error != 0 && error != EEXIST) failSystem("cannot make the target " + options.location, error);
     if (const Node opened = parent.reopen(O_RDONLY)) ::fsync(opened.fd());
@@ -53,18 +56,26 @@ class PosixTarget final : public Target {
         handle_(makeObject(mounts_, checked(root_.openBeneath("", O_PATH)), "")->handle()) {
     const TargetMounts::Mounted& mounted = mounts_.of(root_, root_.status());
     const Traits& own = mounted.volume.traits();
-    veils_ = keepsIds(own) && own.layouts == nullptr && !mounted.durability->syncsEachFile();
+    veils_ = keepsIds(own);
+    // A network filesystem's client that stalls inside the call has followed the path already
+    // (journal/veil-on-parallel-filesystems.md).
+    makes_files_in_veil_ = own.layouts == nullptr && !mounted.durability->syncsEachFile();
     is_nfs4_ = mounted.volume.mount().type == "nfs4";
     is_nfs_ = is_nfs4_ || mounted.volume.mount().type == "nfs";
+    reads_ahead_ = own.local && !own.in_memory;
+    holds_writes_back_ = !is_nfs_ && !own.isCeph() && !mounted.durability->syncsEachFile();
     has_many_clocks_ = own.handles == Traits::kSimfs;
   }
 
   Habits habits() const override {
     return {.width = mounts_.width(),
             .veils = veils_,
+            .makes_files_in_veil = makes_files_in_veil_,
             .listing_saves_lookups = is_nfs4_,
-            .flushes_on_close = is_nfs_,
-            .has_many_clocks = has_many_clocks_};
+            .reads_ahead = reads_ahead_,
+            .holds_writes_back = holds_writes_back_,
+            .has_many_clocks = has_many_clocks_,
+            .huge_names = mounts_.isLocal() ? SIZE_MAX : kHugeNames};
   }
   void forward(const Handle& veil) override { veil_ = veil.hint + '/'; }
   Handle root() const override { return handle_; }
@@ -98,9 +109,13 @@ class PosixTarget final : public Target {
         if (path.size() > 2 * kShortcutBytes) take(openByShortcut(path));
         if (!object) take(mounts_.follow(root_, path, type == FileType::kDirectory ? O_PATH | O_DIRECTORY : O_PATH));
       };
-      follow(handle.hint);
-      if (!object && !veil_.empty() && handle.hint.starts_with(veil_))
-        follow(ByteView(handle.hint).substr(veil_.size()));
+      if (veil_.empty() || !handle.hint.starts_with(veil_)) return follow(handle.hint);
+      // The way that led to the last one comes first. A client remembers no name that is missing.
+      const bool was_moved = was_moved_;
+      for (const bool moved : {was_moved, !was_moved}) {
+        follow(ByteView(handle.hint).substr(moved ? veil_.size() : 0));
+        if (object) return void(was_moved_ = moved);
+      }
     });
     return object;
   }
@@ -139,6 +154,7 @@ class PosixTarget final : public Target {
   }
 
  private:
+  static constexpr size_t kHugeNames = 16384;
   // Longer than any name.
   static constexpr size_t kShortcutBytes = 256;
 
@@ -174,10 +190,14 @@ class PosixTarget final : public Target {
   TargetMounts mounts_;
   Handle handle_;
   bool veils_ = false;
+  bool makes_files_in_veil_ = false;
   bool is_nfs_ = false;
   bool is_nfs4_ = false;
+  bool reads_ahead_ = false;
+  bool holds_writes_back_ = false;
   bool has_many_clocks_ = false;
   Bytes veil_;  // its path, with a slash
+  std::atomic<bool> was_moved_ = false;
   size_t most_shortcuts_ = mostHeldDirectories();
   std::mutex mutex_;
   std::map<Bytes, std::shared_ptr<Node>, std::less<>> shortcuts_;

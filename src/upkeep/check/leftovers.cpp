@@ -88,6 +88,8 @@ bool isLeftover(Repository& repository, CheckFindings& findings, const std::stri
     return !isTableNeeded(repository, findings, key, Rival::kAsLate);
   if (isGraveyardKey(key)) return hasFullerGraveyard(store, key);
   if (stored::kSnapshots.has(key)) return isOutweighed(store, key);
+  if (stored::kOpenRestores.has(key))
+    return Removals(store).haveBothGone(stored::kSnapshots.key(key.substr(stored::kOpenRestores.prefix.size())));
   const auto isLater = [&](const std::string& other) { return other > key; };
   return stored::kLedgerNotes.has(key) && std::ranges::any_of(listKeys(store, stored::kLedgerNotes.folder()), isLater);
 }

@@ -134,10 +134,10 @@ class RecordCheck {
     note(pair);
   }
 
-  // `owes_twin` says that no command which writes or removes the pair is at work, or has been killed at it. One may
+  // `needs_twin` says that no command which writes or removes the pair is at work, or has been killed at it. One may
   // come and go between the looks.
-  void noteWithEvidence(const std::string& key, const check::PairState& pair, const std::function<bool()>& owes_twin) {
-    const bool is_loss = lackedTwin(pair) && isUpgraded(store_) && owes_twin() && isAsSeen(key, pair) && owes_twin();
+  void noteWithEvidence(const std::string& key, const check::PairState& pair, const std::function<bool()>& needs_twin) {
+    const bool is_loss = lackedTwin(pair) && isUpgraded(store_) && needs_twin() && isAsSeen(key, pair) && needs_twin();
     is_loss ? noteHadTwin(key, pair) : noteUnlessLeftover(key, {pair});
   }
 
@@ -287,8 +287,9 @@ class RecordCheck {
       parallelFor(table.size(), kReadsAtOnce,
                   [&](size_t i) { pairs[i] = check::checkSegmentPair(repository_, table[i], repair_); });
       pairs.push_back(checkSealedPair(root));
-      const bool owes_twins = std::ranges::any_of(pairs, lackedTwin) && check::isReliedOn(repository_, findings_, root);
-      for (size_t i = 0; i < pairs.size() && owes_twins; ++i) {
+      const bool needs_twins =
+          std::ranges::any_of(pairs, lackedTwin) && check::isReliedOn(repository_, findings_, root);
+      for (size_t i = 0; i < pairs.size() && needs_twins; ++i) {
         if (lackedTwin(pairs[i]))
           noteWithEvidence(i < table.size() ? table[i].object : root, std::exchange(pairs[i], {}), [] { return true; });
       }

@@ -20,7 +20,8 @@ class Extract final : public filter::Filter {
   Resumption mayResume(ByteView begun, const Stage& /*stage*/) override {
     if (begun == encode(parameters_)) return {};
     const auto other = decode<ExtractParameters>(begun);
-    const bool is_outdated = other.into == parameters_.into && other.projects != parameters_.projects;
+    const bool is_outdated = other.into == parameters_.into &&
+                             (other.projects != parameters_.projects || other.lost_parts != parameters_.lost_parts);
     return {is_outdated ? Resumption::kReplace : Resumption::kFinishFirst};
   }
 
@@ -32,8 +33,9 @@ class Extract final : public filter::Filter {
     const ExtractSeries series(heads, listing, parameters_.source, parameters_.into);
     std::erase_if(listing, [&](const Listed& each) { return std::ranges::count(parameters_.snapshots, each.id) == 0; });
     repository.addUnlistedTombstones(listing);
+    state.lost_parts = parameters_.lost_parts;
     for (SnapshotInfo& info : series.laterOf(repository.describe(listing))) {
-      const bool takes_lost = selectsLost(repository, info, parameters_.projects);
+      const bool takes_lost = !state.lost_parts.tops.empty() || selectsLost(repository, info, parameters_.projects);
       info.sequence = series.head.sequence + state.snapshots.size() + 1;
       state.snapshots.push_back({.info = std::move(info), .takes_lost = takes_lost});
     }

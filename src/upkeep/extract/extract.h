@@ -6,6 +6,7 @@
 #include "engine/program.h"
 #include "repository/repository.h"
 #include "upkeep/extract/classes.h"
+#include "upkeep/filter/state.h"
 #include "upkeep/forget/by_damage.h"
 
 namespace sheaf {
@@ -19,6 +20,7 @@ struct ExtractParameters {
   std::vector<Bytes> projects;
   std::vector<std::string> snapshots;  // their ids, oldest first
   RunOptions noted;                    // their class
+  filter::LostParts lost_parts;
 };
 
 // How far a source's snapshots have got their extracts.

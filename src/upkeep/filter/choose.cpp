@@ -51,8 +51,10 @@ void meetEntry(Tools& tools, const Row& row, Way way, Ways& below, Step& step) {
     const SnapshotSet entered = enterLost(tools, entry.id, way.snapshots, below);
     if (tools.selection.extracts()) return mark(step, kMet, backlinkKey(entry.id, way.id, name), entered);
   }
-  if (way.state && tools.matcher.step(*way.state, name, is_directory)) way.state.reset();
-  if (way.state && way.state->empty()) return;
+  const LostParts& lost = tools.state.lost_parts;
+  if (way.state && (tools.matcher.step(*way.state, name, is_directory) || lost.tops.contains(entry.id)))
+    way.state.reset();
+  if (way.state && way.state->empty() && !lost.above.contains(entry.id)) return;
   if (entry.excluded) {
     if (!way.state && !tools.selection.extracts()) mark(step, kChosenNames, row.key, way.snapshots);
     return;

@@ -174,6 +174,14 @@ struct Descent {
   Bytes from;             // in the names
 };
 
+// Directories of `~lost` that an extract takes whatever its patterns say, and those above them.
+struct LostParts {
+  std::set<ObjectId> tops;
+  std::set<ObjectId> above;
+
+  bool operator==(const LostParts&) const = default;
+};
+
 struct Subject {
   SnapshotInfo info;
   ObjectId root;
@@ -200,6 +208,7 @@ struct State {
   bool stores_selection = false;
   bool guesses = false;  // it is a pull, so what it remembers was not chosen by `erase`
   Time erased_at;
+  LostParts lost_parts;
 
   // For the audit, which reads such a tree as one more snapshot.
   uint32_t placeWithLost(uint32_t place) const { return place + snapshots.size(); }

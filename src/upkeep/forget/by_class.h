@@ -19,7 +19,7 @@ std::vector<PlannedExtracts> planClasses(Repository& repository, const SnapshotL
                                          std::vector<Question>& questions, ForgetReport& report);
 
 // For a report whose decisions are the snapshots that were named. Without `force`, it throws if a class needs one.
-void requireNoExtractOwed(Repository& repository, const SnapshotList& list, const ForgetOptions& options,
-                          ForgetReport& report);
+void requireNoExtractOutstanding(Repository& repository, const SnapshotList& list, const ForgetOptions& options,
+                                 ForgetReport& report);
 
 }  // namespace sheaf

@@ -233,7 +233,7 @@ std::optional<ForgetReport> tryToForget(Repository& repository, const ForgetOpti
     if (std::ranges::none_of(report.decisions, same))
       report.decisions.push_back(decideByName(snapshots, listed, options.force));
   }
-  if (!names.empty()) requireNoExtractOwed(repository, readList(), options, report);
+  if (!names.empty()) requireNoExtractOutstanding(repository, readList(), options, report);
   if (options.dry_run || !report.extracts.empty()) return report;
 
   for (const std::string& consent : report.consents) recordConsent(repository.store(), consent);

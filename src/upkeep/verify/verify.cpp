@@ -25,8 +25,9 @@ constexpr TableId kFailures = kFirstScratchTable;            // path -> why
 constexpr TableId kFailedFiles = kFirstScratchTable + 1;     // id -> (empty)
 constexpr TableId kFailedSegments = kFirstScratchTable + 2;  // key -> (empty)
 constexpr TableId kFailedPacks = kFirstScratchTable + 3;     // encoded id -> (empty)
-constexpr uint64_t kRowsInTask = 16384;
-constexpr size_t kPiecesInTask = 32;
+constexpr uint64_t kPiecesInDraw = 16384;
+constexpr uint64_t kMostRowsInDraw = 1 << 19;
+constexpr size_t kPiecesInTask = 256;
 constexpr size_t kPiecesAtOnce = 8;
 
 enum TaskKind : uint8_t { kDraw, kRead };
@@ -36,13 +37,34 @@ struct Piece {
   Span range;
 };
 
+struct DrawnPiece {
+  ContentRef content;
+  Piece piece;
+};
+
 // The millionths that a stage draws.
 struct Share {
   uint64_t from = 0;
   uint64_t to = 0;
 };
 
-Partitioning drawing() { return {kDraw, kRowsInTask, 0, kPackWeight}; }
+Partitioning drawing(Share share) {
+  return {kDraw, std::min(kPiecesInDraw * kWholeSample / (share.to - share.from), kMostRowsInDraw), 0, kPackWeight};
+}
+
+// In the order of the store. A block holds thousands of tiny files, and each task that meets it fetches all of it.
+void spawnReads(std::vector<DrawnPiece> drawn, Step& step) {
+  std::ranges::sort(drawn, {}, [](const DrawnPiece& each) { return std::pair(each.content, each.piece.id); });
+  std::vector<Piece> pieces;
+  uint64_t bytes = 0;
+  for (const DrawnPiece& each : drawn) {
+    pieces.push_back(each.piece);
+    bytes += each.piece.range.size;
+    if (pieces.size() < kPiecesInTask && bytes < 2 * kChunkBytes && &each != &drawn.back()) continue;
+    step.spawn(makeTask(kRead, std::exchange(pieces, {}), kPackWeight));
+    bytes = 0;
+  }
+}
 
 // A hole that fooled the backup would fool the drill too.
 std::unique_ptr<Source> openReadingHoles(SourceOptions options) {
@@ -87,9 +109,10 @@ class VerifyWorker final : public Worker {
 
   void run(const Task& task, Step& step) override {
     if (task.kind == kDraw) {
-      if (const auto damage = damageIn([&] { draw(decode<KeyRange>(task.state), step); }))
+      std::vector<DrawnPiece> drawn;
+      if (const auto damage = damageIn([&] { draw(decode<KeyRange>(task.state), drawn, step); }))
         noteFailure({}, *damage, step);
-      return;
+      return spawnReads(std::move(drawn), step);
     }
     const auto pieces = decode<std::vector<Piece>>(task.state);
     parallelFor(pieces.size(), kPiecesAtOnce, [&](size_t i) {
@@ -114,16 +137,9 @@ class VerifyWorker final : public Worker {
     step.put(kFailedFiles, idKey(piece.id), {});
   }
 
-  void draw(const KeyRange& range, Step& step) {
-    if (spawnPartitions(snapshot_.objects(), range, drawing(), step)) return;
-    std::vector<Piece> pieces;
-    uint64_t bytes = 0;
-    const auto spawn = [&] {
-      if (!pieces.empty()) step.spawn(makeTask(kRead, pieces, kPackWeight));
-      pieces.clear();
-      bytes = 0;
-    };
-    for (Cursor rows = snapshot_.objects().scan(range); rows.row() != nullptr; rows.next()) {
+  void draw(const KeyRange& range, std::vector<DrawnPiece>& drawn, Step& step) {
+    if (spawnPartitions(snapshot_.objects(), range, drawing(share_), step)) return;
+    for (Cursor rows = snapshot_.objects().scan(range); rows.row() != nullptr; rows.next(), yieldIfBusy()) {
       const Row& row = *rows.row();
       const uint64_t hash = XXH3_64bits_withSeed(row.key.data(), row.key.size(), parameters_.seed);
       const uint64_t lot = hash % kWholeSample;
@@ -132,7 +148,7 @@ class VerifyWorker final : public Worker {
       if (key.part == ObjectPart::kRecord) {
         const ObjectRecord record = decodeRecord(row.value);
         if (record.data != ObjectRecord::kWhole) continue;
-        pieces.push_back({key.id, {0, record.attributes.size}});
+        drawn.push_back({record.content, {key.id, {0, record.attributes.size}}});
       } else if (key.part == ObjectPart::kChunk) {
         const auto chunk = decode<Chunk>(row.value);
         // Those of another attempt belong to a file that is still pending.
@@ -140,14 +156,9 @@ class VerifyWorker final : public Worker {
         const bool is_hole = chunk.content.size == 0;
         if ((is_hole && !source_) || record.data != ObjectRecord::kChunked || record.attempt != key.first) continue;
         const Span whole{key.second, chunk.size};
-        pieces.push_back({key.id, is_hole ? partOfHole(whole, hash / kWholeSample) : whole});
-      } else {
-        continue;
+        drawn.push_back({chunk.content, {key.id, is_hole ? partOfHole(whole, hash / kWholeSample) : whole}});
       }
-      bytes += pieces.back().range.size;
-      if (pieces.size() == kPiecesInTask || bytes >= 2 * kChunkBytes) spawn();
     }
-    spawn();
   }
 
   Contents readStored(const FilePiece& stored, Step& step) {

@@ -7,7 +7,7 @@ import pytest
 
 from event_clock import hurried
 from programs import simfs
-from simfs_tools import servers
+from simfs_tools import LONGEST_RESCAN_SECONDS, back_up_under_churn, servers
 
 FEW = ["--jobs", 2, "--walkers", 2]
 # Slow enough that a run spans many checkpoints.
@@ -59,7 +59,7 @@ def test_errors_are_partial_and_never_deletions(repo, simfs_up, log):
 
 
 def rescan_under_churn(repo, fs):
-    result = repo("backup", fs, *FEW, "--rescan", "--json", code=None)
+    result = back_up_under_churn(repo, fs, *FEW, "--rescan")
     simfs("judge", fs, env=repo.env)
     summary = result.summary
     unproved = summary["proof"] == "relisting" and summary["unproved"]
@@ -67,6 +67,7 @@ def rescan_under_churn(repo, fs):
     assert summary["errors"] == 0
 
 
+@pytest.mark.timeout(LONGEST_RESCAN_SECONDS + 120)
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("options", WITHOUT_A_LOG)
 def test_a_rescan_under_churn(repo, simfs_up, options, seed):

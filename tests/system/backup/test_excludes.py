@@ -104,7 +104,7 @@ def test_files_beside_a_ledger_in_the_source_are_saved(sheaf, tmp_path):
     admin = tmp_path / "tree/admin"
     admin.mkdir(parents=True)
     (admin / "notes").write_text("of a user")
-    sheaf("init", "--ledger", admin)
+    sheaf.init(admin)
     sheaf.backup(admin.parent)
     assert sheaf.paths() == [b"admin", b"admin/notes"]
 

@@ -5,12 +5,13 @@ import os
 import pytest
 
 from programs import simfs
-from simfs_tools import churning, judge, mounted, requests
+from simfs_tools import LONGEST_RESCAN_SECONDS, back_up_under_churn, churning, judge, mounted, requests
 
 JOBS = ("--jobs", 2, "--walkers", 2)
 SHAPE = ("--files", 12000, "--big-directory", 6000, "--sizes", "tiny")
 
 
+@pytest.mark.timeout(LONGEST_RESCAN_SECONDS + 120)
 @pytest.mark.parametrize("switches, mode", [
     (("--cookies", "opaque"), "log"),
     (("--hash-bits", 10), "log"),
@@ -25,7 +26,7 @@ def test_runs_under_churn_stay_right(switches, mode, repo, simfs_up):
     simfs("set", filesystem, *switches)
     # Some files are open since before Sheaf registers, and their writers die: no log ever mentions them.
     with churning(filesystem, "--rate", 1000):
-        first = repo.backup(filesystem, *JOBS, code=None)
+        first = back_up_under_churn(repo, filesystem, *JOBS).summary
     # Without a log, directories that keep turning up can use up the passes, and the run then says so.
     assert first["verdict"] == "complete" or mode == "rescan"
     judge(repo, filesystem)

@@ -142,8 +142,7 @@ def test_all_commands_agree_on_what_is_saved_and_are_right(owned, open_folder, t
         site = Site(disk.path / "site", chance)
         repo = owned(Sheaf, disk.path / "repo")
         user = owned(Sheaf, repo.location, {"XDG_CACHE_HOME": str(disk.path / "cache")}, AS_NOBODY)
-        user("init")
-        user.cheapen_key()
+        user.init()
         answers, base = Answers(repo, site, tmp_path), "none"
         for _ in range(4):
             for _ in range(chance.randint(1, 4)):
@@ -175,8 +174,7 @@ def test_lost_files_of_no_project_are_listed_as_those_of_the_rest(owned, open_fo
     write(site.top / "p/loose")
     run("chown", NOBODY, open_folder)
     user = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
-    user("init")
-    user.cheapen_key()
+    user.init()
     (site.top / "closed").mkdir(0o700)
     user.backup(site.top, *SMALL, "--projects", "/p/*", code=3)
     (site.top / lost).rename(site.top / "closed/file")

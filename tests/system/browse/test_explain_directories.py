@@ -4,7 +4,7 @@ import os
 import shutil
 
 from mounts import Local, needs_root
-from nights.test_long_looks import short_night
+from nights.test_long_rescans import short_night
 from programs import wait_until
 from trees import write
 

@@ -9,7 +9,7 @@ from mounts import Bound, Local, needs_root
 from odd_sources import Quirky
 from programs import run, wait_until
 from browse.test_dump_and_mount import needs_fuse, readable_by, reads
-from nights.test_long_looks import short_night
+from nights.test_long_rescans import short_night
 from sources import test_parallel_mocks
 from trees import flip, write
 

@@ -14,7 +14,7 @@ def test_help_has_no_debris_and_its_examples_parse(sheaf):
     examples = []
     for command in commands(sheaf):
         text = sheaf("help", command).stdout
-        assert not re.search(r"UINT|TEXT|FLOAT|Excludes:|Needs:|REQUIRED|Env:", text), text
+        assert not re.search(r"UINT|TEXT|FLOAT|Excludes:|Needs:|REQUIRED|Env:|{false}", text), text
         examples += re.findall(r"^  sheaf (.*)", text, re.M)
     assert len(examples) > 20
     for example in examples:
@@ -39,3 +39,4 @@ def test_a_typo_gets_a_suggestion(sheaf, tmp_path, typed, told):
 def test_the_manual_page_has_whole_value_names_and_examples(sheaf):
     page = sheaf("generate", "man").stdout
     assert "HH:MM:SS]" in page and "sheaf join \\-\\-wait" in page
+    assert "OLD:NEW" in page and "{false}" not in page

@@ -14,7 +14,10 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
+from event_clock import on_clock
 from programs import BIN, Sheaf, run, simfs
+from runs.test_running import pause_with_a_shard
+from trees import write
 
 HOSTILE = [
     b"<img src=x onerror=document.title='hit'>", b"<script>document.title='hit'<", b"a&amp;b", b"\xff\x1b[31m\nx",
@@ -102,12 +105,34 @@ def browser(tmp_path):
                  "disable-component-update", "disable-sync", "no-proxy-server", f"user-data-dir={tmp_path}/profile",
                  "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", *["no-sandbox"] * (os.geteuid() == 0)):
         options.add_argument(f"--{flag}")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    service = Service(shutil.which("chromedriver"), env={**os.environ, "LD_PRELOAD": ""})
+    with webdriver.Chrome(service=service, options=options) as driver:
         yield driver
 
 
 def cells(browser, selector):
     return [cell.get_attribute("textContent") for cell in browser.find_elements(By.CSS_SELECTOR, selector)]
+
+
+def test_the_page_of_all_sources_has_the_concerns_and_the_forgotten_nights(repo, browser, tmp_path):
+    tree = os.fsencode(tmp_path / "tree")
+    for name in HOSTILE:
+        os.makedirs(os.path.join(tree, name))
+    for days_ago in (3, 2, 1, 0):
+        write(tmp_path / "tree/stays/file", os.urandom(100_000))
+        for name in HOSTILE if days_ago == 0 else ():
+            os.rmdir(os.path.join(tree, name))
+        repo.backup(tmp_path / "tree", "--name", "home", "--time", f"{days_ago}d")
+    repo.backup(tmp_path / "tree", "--name", "lab")
+    repo("forget", "--source", "home", "--keep-last", 2)
+    repo("report", cwd=tmp_path)
+    browser.get((tmp_path / "sheaf-report.html").as_uri())
+    assert browser.title == "Sheaf: 1 thing needs attention"
+    assert cells(browser, "img, script, b") == ["home:"]
+    assert all(name.decode() in cells(browser, "#concerns li")[0] for name in HOSTILE[:3])
+    assert cells(browser, "#sources td:first-child") == ["home", "lab"]
+    changed = cells(browser, "[aria-label='Files rewritten or gone'] rect title")
+    assert [title.split(": ")[1] for title in changed] == ["0", "1", "1", "1", "0"]
 
 
 def test_hostile_names_stay_text_in_the_report(repo, browser, tmp_path):
@@ -129,15 +154,19 @@ def test_hostile_names_stay_text_in_the_report(repo, browser, tmp_path):
     assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
 
 
-def test_report_shows_throughput_steals_and_takeovers(repo, simfs_up, browser, tmp_path):
+@on_clock
+def test_report_shows_throughput_steals_and_takeovers(repo, simfs_up, request, tmp_path):
     source = simfs_up("--mds", 2, "--oss", 1, "--files", 60000, "--sizes", "tiny")
     backup = repo.start("backup", source, "--jobs", 3, "--walkers", 1, "--max-ops", 3000, "--checkpoint-interval", 0.2)
     backup.wait_for("progress", lambda line: line["busy_walkers"] == 3 and line["saved"] > 0)
-    os.kill(backup.pids("job")[2], signal.SIGKILL)
-    backup.wait_for("takeover")
+    job = backup.pids("job")[2]
+    tells_of_its_loss = pause_with_a_shard(repo, backup, job)
+    os.kill(job, signal.SIGKILL)
+    backup.wait_for("takeover", tells_of_its_loss)
     repo("limit", "--max-ops", 0)
     backup.wait()
     repo("report", "latest", "--output", tmp_path / "report.html")
+    browser = request.getfixturevalue("browser")  # only now, since its threads would hold the clock back
     browser.get((tmp_path / "report.html").as_uri())
     assert "60,000" in cells(browser, "dd")
     assert cells(browser, "rect.stolen") and cells(browser, "rect.taken-over")

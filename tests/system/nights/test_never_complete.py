@@ -43,7 +43,7 @@ def test_a_file_on_tape_makes_the_night_partial_unless_it_is_excluded(repo, tree
     make_stub(tree / "stub")
     summary = repo.backup(tree, *JOBS, code=3)
     assert (summary["verdict"], summary["out_of_reach"], summary["errors"]) == ("partial", 1, 0)
-    assert "--recall" in repo("backup", tree, *JOBS, code=3).stdout
+    assert "--recall" in repo("backup", tree, *JOBS, code=3).stdout.splitlines()[-1]
     assert [(line["reason"], line["error"]) for line in repo.json("skipped", "latest")] == [("offline", True)]
     assert repo.backup(tree, *JOBS, "--exclude", "/stub")["verdict"] == "complete"
 

@@ -160,7 +160,8 @@ def test_an_unfinished_project_with_files_in_lost_is_listed_and_restored_with_th
 
 def test_a_late_project_is_told_everywhere_and_its_name_stays_text(repo, site, tmp_path):
     repo.backup(site, *SMALL, "--projects", "/p/*", "--time", "3d")
-    assert "4 late" in repo("projects", code=3).stdout and "4 late" in repo("status").stdout
+    for said in (repo("projects", code=3), repo("status")):
+        assert "4 projects are late" in said.stdout
     assert "Project" not in repo("projects", "--max-age", "4d").stdout
     metrics = repo("metrics").stdout
     assert 'state="late"} 4' in metrics and metrics.count("sheaf_project_saved_timestamp_seconds{") == 4

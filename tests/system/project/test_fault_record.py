@@ -60,6 +60,15 @@ def test_status_can_show_a_successor_whose_checkpoint_is_printed_late(tmp_path, 
     assert check(record, tmp_path)[1]["recoveries"] == [["lose-machine", seconds]]
 
 
+@pytest.mark.parametrize("first, seconds", [("takeover", 2), ("successor", None)])
+def test_a_checkpoint_in_the_instant_of_a_takeover_counts_only_if_it_follows(tmp_path, first, seconds):
+    record = true_record()
+    record["successor"]["at"] = record["takeover"]["at"]
+    record["after"]["at"] = record["after"]["asked"] = 4
+    record["after"]["shards"]["t"] = ""
+    assert check({first: record[first], **record}, tmp_path)[1]["recoveries"] == [["lose-machine", seconds]]
+
+
 def test_a_lead_that_is_lost_as_the_run_closes_needs_no_successor(tmp_path):
     record = true_record()
     record["after"].update(asked=2.9, at=3.1, run=None, lead=None, shards={})

@@ -39,7 +39,7 @@ def kill_at(repo, call, *command, path=None):
 def plain(owned, open_folder):
     os.chown(open_folder, NOBODY, NOBODY)
     sheaf = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
-    sheaf("init")
+    sheaf.init()
     return sheaf
 
 

@@ -1,10 +1,12 @@
 """Restores into targets that lose writes, die, forget their ids, or are short of room or descriptors."""
 
 import os
+import re
 import signal
 
 import pytest
 
+from kernel import needs_strace
 from mounts import AS_NOBODY, NOBODY, Local, needs_root, unmount
 from programs import Sheaf, run, wait_until
 from sample_tree import assert_same
@@ -67,6 +69,17 @@ def test_a_file_that_is_only_in_the_cache_does_not_count_as_restored(repo, owned
         image.seek(block * 4096)
         image.write(bytes(4096))
     assert remarks(repo("restore", "latest", disk.path, "--json", code=3)) == [("kept", "lab/0")]
+
+
+@needs_strace
+def test_the_files_of_a_directory_are_asked_of_the_disk_together(repo, owned, tmp_path):
+    source, disk = make_files(tmp_path / "source", 100, 1000), owned(Local, "ext4")
+    repo.backup(source)
+    repo("restore", "latest", disk.path)
+    trace = ("strace", "-f", "-y", "-o", tmp_path / "trace", "-e", "trace=fadvise64,preadv2")
+    repo.start("restore", "latest", disk.path, "--overwrite", "if-changed", prefix=trace).wait()
+    calls = re.findall(r"(fadvise64|preadv2)\(\d+<[^>]*/lab/\d+>(?!.*DONTNEED)", (tmp_path / "trace").read_text())
+    assert calls.count("fadvise64") == calls.count("preadv2") == 100 and calls.index("preadv2") >= 25
 
 
 def test_a_restore_whose_mount_dies_is_resumed(repo, owned, tmp_path):
@@ -222,7 +235,7 @@ def test_a_plain_user_restores_in_order_whatever_the_permissions(owned, open_fol
     order = write(open_folder / "order", b"lab/urgent")
     run("chown", "-R", f"{NOBODY}:{NOBODY}", open_folder)
     root = owned(Sheaf, open_folder / "repo")
-    root("init")
+    root.init()
     root.backup(source)
     run("chown", "-R", f"{NOBODY}:{NOBODY}", root.path)
     user = owned(Sheaf, root.path, {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)

@@ -6,8 +6,10 @@ import signal
 
 import pytest
 
+from kernel import needs_strace
 from mounts import Local, needs_root
 from programs import run
+from restore.test_restore_endings import kill_at
 from sample_tree import assert_same
 from trees import MIB, flip, write
 
@@ -85,15 +87,13 @@ def test_what_users_do_to_a_finished_path_is_never_undone(repo, source, tmp_path
         assert_same(source, out)
 
 
+@needs_strace
 def test_contents_are_read_back_before_a_path_is_handed_over(repo, source, tmp_path):
     out = tmp_path / "out"
-    restore = repo.start(*command(tmp_path, out), "--max-rate", "4M")
-    restore.wait_for("checkpoint", lambda line: line["phase"] == "files" and line["saved"] >= 50)
-    restore.signal_all(signal.SIGSTOP)
-    rotten = out / "projects/c/d0/0"
+    kill_at(repo, "renameat2", *command(tmp_path, out), path=out / "projects")
+    [rotten] = out.glob(".sheaf-*/*/projects/c/d0/0")
     mtime = rotten.stat().st_mtime_ns
     os.utime(write(rotten, b"?" * 2000), ns=(0, mtime))
-    restore.kill()
     result = repo(*command(tmp_path, out), "--max-rate", 0, "--json", code=3)
     assert [(line["path"], line["cause"]) for line in result.lines("remark")] == [("projects/c/d0/0", "contents")]
     assert [line["verdict"] for line in result.lines("receipt")] == ["partial", "complete", "complete", "complete"]

@@ -40,7 +40,7 @@ def test_a_read_only_directory_is_opened_and_closed_again_and_keeps_all_that_it_
     sheaf = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
     run("chown", "-R", f"{NOBODY}:{NOBODY}", open_folder)
     (tree / "raw").chmod(0o555)
-    sheaf("init")
+    sheaf.init()
     sheaf.backup(tree)
     (tree / "raw/lost").unlink()
     (tree / "raw/list").chmod(0o600)

@@ -12,6 +12,7 @@ from mounts import Local, needs_root
 from programs import run, wait_until
 from runs.test_joiners import ONE, assert_turned_away, fill, machine, stop_early
 from sources.test_lustre_mock import Mock
+from trees import write
 
 pytestmark = needs_root
 FILES = 200
@@ -98,14 +99,14 @@ def test_a_restore_that_begins_anew_in_a_new_target_leaves_no_hold(repo, snapsho
     assert list(repo.path.rglob("*.held")) == []
 
 
-def test_a_resumed_restore_to_lustre_keeps_what_was_written_meanwhile(repo, owned, tmp_path):
-    fill(tmp_path / "tree/docs", FILES)
+@pytest.mark.parametrize("directory", [".", "docs"], ids=["in sight", "veiled"])
+def test_a_resumed_restore_to_lustre_keeps_what_was_written_meanwhile(repo, owned, tmp_path, directory):
+    fill(tmp_path / "tree" / directory, FILES)
     repo.backup(tmp_path / "tree", *ONE)
     out = owned(Mock, repo).path / "out"
     words = ("latest", out, "--no-layouts")
     start_slowly(repo, *words).kill()
-    file = out / "docs/0"
-    file.write_text("a day of new work")
+    file = write(out / directory / "0", b"a day of new work")
     assert repo("restore", *words, *ONE, "--max-ops", 0, "--json", code=3).summary["kept"] == 1
     assert file.read_text() == "a day of new work"
 

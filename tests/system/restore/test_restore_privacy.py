@@ -100,7 +100,7 @@ def test_a_read_only_directory_that_is_made_on_the_way_takes_a_second_restore(ow
     run("chown", "-R", f"{ANN}:{TEAM}", open_folder)
     raw.chmod(0o555)
     sheaf = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, as_user(ANN, TEAM))
-    sheaf("init")
+    sheaf.init()
     sheaf.backup(raw.parent, *ONE)
     for name in "ab":
         sheaf("restore", f"latest:raw/{name}", open_folder / "out/raw" / name)
@@ -125,7 +125,7 @@ def test_a_group_that_is_refused_leaves_its_rights_to_no_other(owned, open_folde
         run("setfacl", "-R", "-m", acl, marks.parent)
     run("chown", "-R", f"{ANN}:{TEAM}", open_folder)
     sheaf = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, as_user(ANN, EVERYBODY))
-    sheaf("init")
+    sheaf.init()
     sheaf.backup(marks.parent, *ONE)
     out = open_folder / "out"
     sheaf("restore", "latest", out, code=3)

@@ -8,7 +8,8 @@ import pytest
 
 from kernel import needs_strace
 from mounts import Local, SimfsMount, needs_root
-from programs import run
+from programs import run, simfs
+from restore.test_restore_seeded_simfs import operations
 from trees import MIB, assert_identical, write
 
 
@@ -94,12 +95,25 @@ def test_a_target_of_whole_seconds_says_what_it_cut_and_knows_its_files(repo, so
 
 @needs_strace
 def test_every_file_and_directory_is_synced_where_syncfs_does_nothing(repo, source, owned, simfs_up, tmp_path):
+    """Both files are made in the staging area: nothing else would stop a client that stalls inside that call."""
     out = owned(SimfsMount, simfs_up("--preset", "empty")).path / "out"
     trace = ("strace", "-f", "-y", "-o", tmp_path / "trace", "-e", "trace=fsync")
     repo.start("restore", "latest", out, prefix=trace).wait()
     synced = set(re.findall(r"fsync\(\d+<([^>]*)>", (tmp_path / "trace").read_text()))
     assert {str(out.parent), str(out), str(out / "lab")} <= synced
-    assert len([path for path in synced if re.search(r"-files/[^/]+/[^/]+$", path)]) == 2
+    for place, count in ((r"-files/[^/]+/[^/]+/[^/]+$", 2), (r"-veil-[^/]+/lab$", 1)):
+        assert len([path for path in synced if re.search(place, path)]) == count
+
+
+@pytest.mark.parametrize("mounted, most", [(False, 7), pytest.param(True, 45, marks=needs_root)], ids=["url", "mount"])
+def test_a_small_file_costs_few_operations(repo, owned, simfs_up, mounted, most):
+    """They are 6.3 and 37.5; 0.6.0 had 11.3 and 51. Under load the mount's locks lapse, which costs a few."""
+    files = 2000
+    source, target = simfs_up("--files", files, "--sizes", "tiny"), simfs_up("--preset", "empty")
+    repo.backup(source)
+    repo("restore", "latest", owned(SimfsMount, target).path if mounted else target, "--jobs", 1, "--walkers", 2)
+    assert operations(target) <= most * files
+    simfs("diff", source, target)
 
 
 @pytest.mark.parametrize("cap", [("--max-rate", "2M"), ("--max-ops", 20)])

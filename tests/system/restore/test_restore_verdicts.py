@@ -21,7 +21,7 @@ def test_what_an_earlier_night_has_left_in_the_snapshot_is_no_success(owned, ope
         write(tree / path, b"draft")
     run("chown", "-R", f"{NOBODY}:{NOBODY}", open_folder)
     sheaf = owned(Sheaf, open_folder / "repo", {"XDG_CACHE_HOME": str(open_folder / "cache")}, AS_NOBODY)
-    sheaf("init")
+    sheaf.init()
     sheaf.backup(tree)
     for path in ("ann/thesis/main.tex", "bob/mail"):
         write(tree / path, b"the final text")

@@ -66,7 +66,7 @@ def test_join_records_and_tells_a_drill_that_has_failed(repo, tree, place):
 def test_join_beside_a_command_has_its_verdict(owned, minio, place, tmp_path, command, code):
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
     repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     repo.backup(write(tmp_path / "tree/file", os.urandom(50000)).parent, *ONE)
     arguments = {"check": ["--read-data"], "verify": ["latest"], "restore": ["latest", tmp_path / "out"]}[command]
     proxy.held.append(".bundle")

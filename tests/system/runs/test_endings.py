@@ -23,7 +23,7 @@ def test_join_exits_by_the_verdict_also_beside_the_command(repo, simfs_up):
 def test_removals_that_hang_do_not_hold_up_a_published_backup(owned, minio, tmp_path):
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
     repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     fill(tmp_path / "tree", 10)
     # Tidying begins with a listing of the run's segments.
     proxy.before_write = lambda path: proxy.held.extend(["prefix=segments", "delete"] * ("/snapshots/" in path))

@@ -33,7 +33,7 @@ def test_a_resumed_run_that_is_aborted_reports_no_more_than_it_read(repo, source
 
 @hurried
 def test_a_summary_keeps_what_was_acknowledged_when_the_ledger_is_down(sheaf, etcd, source):
-    sheaf("init", "--ledger", etcd.location)
+    sheaf.init(etcd.location)
     backup = sheaf.start("backup", source, *ONE, "--max-ops", 500, "--checkpoint-interval", 0.2)
     saved = backup.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
     etcd.stop()
@@ -58,6 +58,19 @@ def test_a_repeated_command_undoes_no_limit(repo, source):
     again = repo.start("backup", source, "--greedy", *ONE)
     again.wait_for("progress")
     assert repo.json("limit")[0]["greedy"] is False
+
+
+def test_limit_returns_a_run_to_the_default_pace(repo, source):
+    def pace(*options):
+        line = repo.json("limit", *options)[0]
+        return line["greedy"], line["no_greedy"]
+
+    stop_early(repo, "backup", source, "--greedy")
+    assert pace() == (True, False)
+    assert pace("--default-pace") == pace() == (False, False)
+    assert pace("--no-greedy") == (False, True)
+    repo("limit", "--default-pace", "--greedy", code=2)
+    assert pace("--default-pace") == pace() == (False, False)
 
 
 @hurried
@@ -107,7 +120,7 @@ def test_join_goes_on_from_last_nights_run_to_tonights(repo, tmp_path):
 
 def test_a_waiting_join_outlasts_a_ledger_that_is_lost_and_rebuilt(sheaf, tmp_path):
     fill(tmp_path / "tree", 50)
-    sheaf("init", "--ledger", tmp_path / "ledger")
+    sheaf.init(tmp_path / "ledger")
     trace = tmp_path / "trace"
     trace.touch()
     traced = ["strace", "-f", "-e", "trace=openat,openat2", "-o", trace]

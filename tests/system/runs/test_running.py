@@ -3,11 +3,12 @@
 import json
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
-from event_clock import hurried
-from programs import simfs, wait_until
+from event_clock import hurried, on_clock
+from programs import run, simfs, wait_until
 
 FILES = 40000
 SMALL = ("--jobs", 2, "--walkers", 2, "--checkpoint-interval", 0.2)
@@ -101,19 +102,31 @@ def test_stuck_walker_is_replaced(repo, source, jobs):
     assert backup.wait().summary["files"] == FILES
 
 
-def changes_of_hands(backup):
-    """How often a shard has been taken over, or won by a rival."""
-    writers = {(line["shard"], line["job"]) for line in backup.lines("checkpoint")}
-    return len(backup.lines("takeover")) + len(writers) - len(dict(writers))
+def pause_with_a_shard(repo, backup, pid):
+    """Stops that job, and returns a test for the line that tells of its loss. A job that was just seen to be busy may
+    be between two shards when the signal comes. So the ledger is asked once the job stands still."""
+    name = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2]
+
+    def try_once():
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: set(run("ps", "-L", "-o", "state=", pid).stdout.split()) == {"T"}, "the job to stop")
+        held = {line["shard"] for line in repo("status", "--json").lines("shard") if line["job"] == name}
+        if not held:
+            seen = len(backup.lines("checkpoint"))
+            os.kill(pid, signal.SIGCONT)
+            wait_until(lambda: any(line["job"] == name for line in backup.lines("checkpoint")[seen:]), "its checkpoint")
+        return held
+
+    shards = wait_until(try_once, "a shard of its own")
+    return lambda line: line["job"] == name and line["shard"] in shards
 
 
+@on_clock
 @pytest.mark.parametrize("paused", [0, 1])
 def test_paused_job_is_replaced(repo, source, paused):
     backup, _ = start_slow(repo, source)
     backup.wait_for("progress", lambda line: line["busy_walkers"] == 4 and line["saved"] > 1000)
-    before = changes_of_hands(backup)
-    os.kill(backup.pids("job")[paused], signal.SIGSTOP)
-    wait_until(lambda: changes_of_hands(backup) > before, "its shard to go to the other job")
+    backup.wait_for("takeover", pause_with_a_shard(repo, backup, backup.pids("job")[paused]), seconds=60)
     repo("limit", "--max-ops", 0)
     assert backup.wait().summary["files"] == FILES
 

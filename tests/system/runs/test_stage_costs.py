@@ -48,7 +48,7 @@ def seen(requests, denied=()):
 def proxied(owned, minio, tmp_path):
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
     repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     return repo, proxy
 
 

@@ -109,6 +109,27 @@ def test_a_sample_is_restored_and_judged(repo, simfs_up):
     assert "lost" in findings(judge(repo, filesystem, "--restored", target, code=1))
 
 
+def test_the_parts_of_a_restore_are_each_judged_once(repo, simfs_up, tmp_path):
+    filesystem = simfs_up("--files", 3000, "--sizes", "tiny", "--big-directory", 1000, "--directory-files", 2,
+                          "--fanout", 2)
+    target = simfs_up("--preset", "empty")
+    saved = repo.backup(filesystem, "--jobs", 1, "--walkers", 2)
+    repo("restore", "latest", target, "--jobs", 1, "--walkers", 2)
+
+    def parts(code=0):
+        return [judge(repo, filesystem, "--restored", target, "--restored-only", "--part", f"{part}/3", code=code)
+                for part in (1, 2, 3)]
+
+    sound = parts()
+    for what in ("files", "directories"):
+        assert sum(part[f"restored_{what}"] for part in sound) == saved[what]
+    assert all(part["restored_files"] > 500 for part in sound)
+    with mounted(target, tmp_path / "mount") as root:
+        (root / "stray").touch()
+        (root / "big" / "stray").touch()
+    assert sum(part["findings"].get("stray", 0) for part in parts(code=None)) == 2
+
+
 def test_a_sample_takes_what_a_silent_client_opened_last(repo, simfs_up, tmp_path):
     filesystem = simfs_up("--preset", "empty")
     with mounted(filesystem, tmp_path / "mount") as root:

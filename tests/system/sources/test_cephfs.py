@@ -11,7 +11,7 @@ import pytest
 from ceph import Ceph
 from churning import Churn
 from conftest import require
-from mounts import Local, needs_root
+from mounts import Bound, Local, needs_root
 from odd_sources import held_at
 from programs import Sheaf, run, wait_until
 from trees import MIB, assert_identical, describe, write
@@ -54,8 +54,8 @@ class Site:
 
 
 @pytest.fixture
-def site(ceph, tmp_path):
-    return Site(ceph, tmp_path.name)
+def site(ceph):
+    return Site(ceph, f"test{len(os.listdir(ceph.other))}")
 
 
 def assert_same_with_layouts(original, copy):
@@ -71,8 +71,7 @@ def test_nights_follow_the_changes_into_the_gateway(ceph, site, owned, tmp_path)
         write(top / f"still/{i % 10}/{i % 100}/{i}")
     made = time.time()
     repo = owned(Sheaf, f"s3:{ceph.start_gateway()}/sheaf/repo", {**ceph.KEYS, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
-    repo.cheapen_key()
+    repo.init(tmp_path / "ledger")
     for name in ("ann/a/b/notes", "bob/old/run/log", "cat/a/future", "cat/a/later", "../outside/first"):
         write(top / name, b"before")
     os.setxattr(write(top / "dan/run/data"), "ceph.file.layout", LAYOUT)
@@ -148,12 +147,17 @@ def test_a_snapshot_of_another_directory_is_refused(repo, site):
     assert "not the same filesystem" in refusal.stderr
 
 
-def test_a_snapshot_that_another_client_removes_is_not_saved_as_zeros(repo, ceph, site):
+@pytest.mark.parametrize("is_mounted_alone", [False, True])
+def test_a_snapshot_that_another_client_removes_is_not_saved_as_zeros(repo, ceph, site, owned, tmp_path,
+                                                                      is_mounted_alone):
     data = write(site.users / "data", b"x" * 100000)
     run("sync", data)
     (site.users / ".snap/night").mkdir()
     run("sync", write(data, b"later"))
     view = site.source / ".snap/night"
+    if is_mounted_alone:
+        (tmp_path / "view").mkdir()
+        view = owned(Bound, view, tmp_path / "view").path
     clones = ("rados", "--pool", "data", "listsnaps", f"{data.stat().st_ino:x}.00000000")
     with held_at(view / "data", repo, view, "--name", "site", reads=0) as backup:
         assert "100000" in ceph.call(*clones).split()

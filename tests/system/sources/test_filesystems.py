@@ -205,7 +205,7 @@ def test_churn_check_notices_planted_faults(owned, tmp_path):
 
 
 @needs_root
-@pytest.mark.skipif(not os.environ.get("SHEAF_CEPH"), reason="set SHEAF_CEPH=1: see docs/walk.md")
+@pytest.mark.skipif(not os.environ.get("SHEAF_CEPH"), reason="set SHEAF_CEPH=1: see docs/testing.md")
 def test_cephfs_with_a_second_client(repo, owned, tmp_path):
     ceph = owned(Ceph)
     tree = ceph.other / "tree"
@@ -221,10 +221,12 @@ def test_cephfs_with_a_second_client(repo, owned, tmp_path):
         write(tree / f"quiet/wide/{i}")
     churn = owned(Churn, tree / "busy", 20, directories=40)
     churn.start()
-    assert repo.backup(ceph.path / "tree", *FEW)["verdict"] == "complete"
+    summary = repo("backup", ceph.path / "tree", *FEW, "--json", code=None).summary
     churn.stop()
     assert churn.changes.value > 0
-    repo("restore", "latest", ceph.path / "copy", *FEW)
+    # Without a log, directories that never pause cannot be proved.
+    assert (summary["verdict"], summary["errors"]) == ("partial" if summary["unproved"] else "complete", 0)
+    assert repo("restore", "latest", ceph.path / "copy", *FEW, code=None).code in (0, 3)
 
     assert churn.faults(ceph.other / "copy/busy") == {}
     assert_identical(tree / "quiet", ceph.other / "copy/quiet")
@@ -232,3 +234,7 @@ def test_cephfs_with_a_second_client(repo, owned, tmp_path):
         saved = describe(tree / "quiet", "getfattr", "--no-dereference", "--name", name)
         assert len({line for line in saved if line.startswith(b"ceph.")}) >= 3
         assert describe(ceph.other / "copy/quiet", "getfattr", "--no-dereference", "--name", name) == saved
+
+    assert repo.backup(ceph.path / "tree", *FEW)["verdict"] == "complete"
+    repo("restore", "latest", ceph.path / "busy", "--path", "busy", *FEW)
+    assert_identical(tree / "busy", ceph.other / "busy/busy")

@@ -42,6 +42,27 @@ def test_a_machine_whose_source_hangs_loses_its_work_and_the_lead(repo, owned, h
     assert [(snapshot["verdict"], snapshot["files"]) for snapshot in repo.json("snapshots")] == [("complete", 300)]
 
 
+def test_a_machine_works_again_once_its_mount_answers(repo, owned, hanging):
+    for directory in range(200):
+        fill(hanging.shown / str(directory), 10)
+    sound = owned(Quirky)
+    sound.stop()
+    sound.shown = hanging.shown
+    sound.mount()
+    backup = repo.start("backup", sound.path, *ONE, "--max-ops", 20)
+    first = backup.wait_for("checkpoint")["job"]
+    repo.start("join", *ONE, prefix=machine(f"mount --bind {hanging.path} {sound.path}"))
+    second = backup.wait_for("checkpoint", lambda line: line["job"] != first)["job"]
+    hanging.hang()
+    backup.wait_for("takeover", lambda line: line["job"] == second)
+    back = backup.lines("progress")[-1]["seconds"]
+    hanging.daemon.signal_all(signal.SIGCONT)
+    again = backup.wait_for("checkpoint", lambda line: line["seconds"] > back and line["job"] == second)
+    assert again["seconds"] < back + 10
+    repo("limit", "--max-ops", 0)
+    assert backup.wait().summary["files"] == 2000
+
+
 def configure(tmp_path, first):
     fill(tmp_path / "home", 3)
     sources = "".join(f'[[source]]\nname = "{name}"\npath = "{path}"\n'

@@ -450,7 +450,7 @@ def test_a_filesystem_that_was_born_later_is_another_though_its_root_has_the_sam
 def test_a_store_on_lustre_has_every_metadata_server_commit_its_names(repo, lustre, tmp_path):
     syncs = write(tmp_path / "syncs")
     repo.env |= {"SHEAF_REPOSITORY": str(lustre.path / "repo"), "LUSTRE_SYNCS": str(syncs)}
-    repo("init")
+    repo.init()
     repo.backup(write(tmp_path / "tree/file", b"text").parent, *FEW)
     synced = set(re.findall(r"/repo/(\w+)[^\n]*:VOLATILE:(\d+)", syncs.read_bytes().decode()))
     assert synced >= {(folder, server) for folder in ("manifests", "ledger") for server in ("0000", "0001")}

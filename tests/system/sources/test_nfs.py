@@ -95,7 +95,7 @@ def test_a_squashed_root_deletes_nothing(repo, server, tmp_path):
 
 def test_repository(owned, client, tmp_path):
     repo, tree = owned(Sheaf, client / "repository"), tmp_path / "tree"
-    repo("init")
+    repo.init()
     make_plain_tree(tree)
     for night in range(2):
         write(tree / "d0/e0/f0", bytes([night]) * 5000)

@@ -150,7 +150,7 @@ def test_a_plain_user_does_not_reopen_a_directory_at_the_cost_of_its_acl(open_fo
     file.parent.chmod(0o555)
     run("chown", "-R", f"{NOBODY}:{NOBODY}", open_folder)
     sheaf.prefix += AS_NOBODY
-    sheaf("init")
+    sheaf.init()
     sheaf.backup(mock.source, *FEW)
     file.unlink()
     result = sheaf("restore", "latest", mock.source, *FEW, "--json", code=3)

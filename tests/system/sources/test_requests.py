@@ -8,7 +8,7 @@ import time
 from kernel import needs_fanotify, needs_strace
 from mounts import Local, SimfsMount, needs_root
 from odd_sources import FEW
-from programs import BIN, run, simfs, wait_until
+from programs import BIN, Sheaf, run, simfs, wait_until
 
 pytestmark = needs_root
 FILES = 1000
@@ -37,6 +37,19 @@ def test_operations_through_the_simfs_mount(repo, owned, simfs_up):
         assert repo.backup(mount, *FEW, *options)["files"] == FILES
         counts.append((operations(cluster) - before) / FILES)
     assert counts[0] < 12.5 and counts[1] < 8, counts
+
+
+@needs_fanotify
+def test_a_small_filesystem_that_holds_the_repository_is_not_walked_by_levels(owned, clock):
+    top = owned(Local, "tmpfs").path
+    (top / "tree" / ("deeper/" * 8)).mkdir(parents=True)
+    clock.skip(3600)
+    repo = owned(Sheaf, top / "repo")
+    repo.init()
+    lines = repo.json("backup", top / "tree", "--jobs", 1, "--walkers", 1)
+    assert lines[-1]["proof"] == "log"
+    # One job takes each stage as one shard.
+    assert len({line["shard"] for line in lines if line["type"] == "checkpoint" and line["phase"] == "walk"}) < 4
 
 
 @needs_strace

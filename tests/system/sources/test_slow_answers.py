@@ -65,7 +65,7 @@ def plain(open_folder, owned):
     (open_folder / "home").mkdir(0o700)
     run("chown", "nobody", open_folder / "home")
     user = owned(Sheaf, open_folder / "home/repo", {"XDG_CACHE_HOME": str(open_folder / "home")}, prefix=AS_NOBODY)
-    user("init")
+    user.init()
     return disk, user
 
 

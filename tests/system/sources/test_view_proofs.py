@@ -257,7 +257,7 @@ def test_a_file_that_is_bound_over_a_saved_one_is_seen_from_a_view(repo, owned, 
 
 def test_a_dated_snapshot_leaves_out_the_repository_in_its_subvolume(sheaf, home):
     sheaf.env["SHEAF_REPOSITORY"] = str(home / "a/repo")
-    sheaf("init")
+    sheaf.init()
     sheaf.backup(snapshot(home, home.parent / "monday", "-r"), *FEW)
     assert not [path for path in sheaf.paths() if path.startswith(b"a/repo")]
 

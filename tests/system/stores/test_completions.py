@@ -25,11 +25,13 @@ def aborted(proxy):
     return [path for method, path, _ in proxy.requests if method == "DELETE"]
 
 
-def show_upload(proxy, key, year=2020):
-    """Lists an upload of that key as open."""
+def show_upload(proxy, key, year=2020, is_there=True):
+    """Lists an upload of that key as open. It has a part, unless the store is to deny it when asked."""
     entry = f"<Upload><Key>{key}</Key><UploadId>left</UploadId><Initiated>{year}-01-01T00:00:00Z</Initiated></Upload>"
     end = b"</ListMultipartUploadsResult>"
-    proxy.rewrite_body = lambda body: body.replace(end, entry.encode() + end)
+    parts = b"<ListPartsResult><Part><PartNumber>1</PartNumber></Part></ListPartsResult>"
+    proxy.rewrite_body = lambda body: (
+        parts if is_there and b"NoSuchUpload" in body else body.replace(end, entry.encode() + end))
 
 
 @hurried
@@ -81,6 +83,13 @@ def test_prune_aborts_no_upload_that_has_become_an_object(saved, proxy, is_denie
     show_upload(proxy, bundle.replace(".bundle", "0.bundle"))
     saved("prune")
     assert len(aborted(proxy)) == 1
+
+
+def test_an_upload_that_is_listed_after_its_end_costs_prune_one_request(saved, proxy):
+    """A cluster of MinIO lists tens of thousands."""
+    show_upload(proxy, "packs/0123456789abcdef/ended.bundle", is_there=False)
+    saved("prune")
+    assert [method for method, path, _ in proxy.requests if "ended.bundle" in path] == ["GET"]
 
 
 def test_an_erasure_aborts_no_upload_of_another_sources_backup(saved, proxy, tmp_path):

@@ -21,7 +21,7 @@ proxy = test_s3_servers.proxy
 @hurried
 def test_a_pack_that_rots_in_minio_is_named_and_stored_again(owned, minio, tree, tmp_path):
     repo = owned(Sheaf, minio.location(), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     repo.backup(tree, *SMALL)
     flip(max(tmp_path.glob("**/data/sheaf/repo/packs/**/part.1"), key=lambda part: part.stat().st_size))
     check = repo.start("check", "--read-data", *SMALL)
@@ -42,7 +42,7 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
     repos = {name: owned(Sheaf, f"{test_s3_servers.through(proxy)}/{name}", env)
              for name in ("rotten", "no-parts", "no-uploads")}
     for name, repo in repos.items():
-        repo("init", "--ledger", tmp_path / f"ledger-{name}")
+        repo.init(tmp_path / f"ledger-{name}")
     rotten, *full = repos.values()
     rotten.backup(tree, *SMALL)
 
@@ -72,7 +72,7 @@ def test_a_server_that_keeps_failing_one_read_or_all_uploads_is_given_up(owned, 
 
 def test_a_manifest_that_keeps_failing_is_not_waited_for_if_its_twin_is_sound(owned, minio, proxy, tree, tmp_path):
     repo = owned(Sheaf, test_s3_servers.through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     repo.backup(tree, *SMALL)
     proxy.spoil_path = lambda _, path: (503, "SlowDownRead") if "/sheaf/manifests/" in path else None
     warnings = repo("restore", "latest", tmp_path / "out", *SMALL).stderr
@@ -96,7 +96,7 @@ def disk(owned):
 @pytest.fixture
 def on_disk(owned, disk, tree):
     repo = owned(Sheaf, disk.path / "repo")
-    repo("init")
+    repo.init()
     for _ in range(2):
         repo.backup(tree, *SMALL)
     return repo
@@ -195,7 +195,7 @@ def test_check_beside_a_copy_that_publishes_finds_nothing(owned, minio, proxy, r
     repo.backup(tree, *SMALL)
     env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
     copy = owned(Sheaf, test_s3_servers.through(proxy), env)
-    copy("init", "--ledger", tmp_path / "ledger")
+    copy.init(tmp_path / "ledger")
     proxy.held.append("/sheaf/snapshots/")
     copying = repo.start("copy", "--to", copy.location, "--to-ledger", tmp_path / "ledger", *SMALL, env=env)
     wait_until(lambda: proxy.ever_held, "the copy's entry in the list of snapshots")

@@ -14,8 +14,7 @@ class Scene:
     def __init__(self, sheaf, folder):
         self.sheaf, self.ledger, self.copy, self.tree = sheaf, folder / "ledger", folder / "copy", folder / "tree"
         fill(self.tree, 100)
-        sheaf("init", "--ledger", self.ledger)
-        sheaf.cheapen_key()
+        sheaf.init(self.ledger)
 
     def leave_open(self, *options):
         """Copies the ledger, and then stops a backup. Returns its id."""

@@ -1,10 +1,13 @@
-"""A store or a ledger that is away for a while gives exit code 4, also to a command that has no run open."""
+"""A store or a ledger that is away for a while gives exit code 4, also to a command that has no run open.
+A backup first waits for what it has reached before."""
+
+import os
 
 import pytest
 
 from event_clock import hurried
 from stores import test_s3_servers
-from programs import Sheaf, wait_until
+from programs import Sheaf, Simfs, simfs, wait_until
 from servers import free_port
 from stores.test_s3_servers import SMALL, through
 from trees import write
@@ -19,8 +22,8 @@ def wait_all(commands):
 def test_commands_that_start_without_their_store(saved, proxy, tmp_path):
     proxy.stop()
     proxy.stop = lambda: None
-    commands = [("backup", tmp_path / "tree"), ("restore", "latest", tmp_path / "out"), ("check",), ("prune",),
-                ("verify", "latest"), ("join",), ("copy", "--to", tmp_path / "copy"), ("hold", "latest"),
+    commands = [("backup", tmp_path / "tree", "--stop-at", "8s"), ("restore", "latest", tmp_path / "out"), ("check",),
+                ("prune",), ("verify", "latest"), ("join",), ("copy", "--to", tmp_path / "copy"), ("hold", "latest"),
                 ("forget", "--keep-last", 1), ("snapshots",), ("status",), ("projects",), ("ls", "latest"),
                 ("skipped", "latest"), ("abort",), ("key", "list")]
     assert wait_all({words[0]: saved.start(*words) for words in commands}) == {words[0]: 4 for words in commands}
@@ -42,7 +45,8 @@ def test_commands_that_start_without_their_ledger(sheaf, etcd, tmp_path):
     tree = write(tmp_path / "tree/file").parent
     sheaf.backup(tree, *SMALL)
     etcd.stop()
-    commands = {words[0]: sheaf.start(*words) for words in (("backup", tree), ("prune",), ("status",))}
+    commands = [("backup", tree, "--stop-at", "8s"), ("prune",), ("status",)]
+    commands = {words[0]: sheaf.start(*words) for words in commands}
     assert wait_all(commands) == dict.fromkeys(commands, 4)
 
 
@@ -75,3 +79,85 @@ def test_a_slow_reader_of_the_output_is_not_taken_for_a_hung_mount(repo, tmp_pat
     pager = ["bash", "-c", 'set -o pipefail; "$@" | { read -r first; sleep 19; cat; }', "bash"]
     result = repo.start("restore", "latest", tmp_path / "out", "--stop-at", "0s", prefix=pager).wait(code=None)
     assert "does not answer" not in result.stderr and result.lines("summary")
+
+
+def away(proxy, fault="lose"):
+    proxy.spoil = lambda *_: fault
+
+
+def await_warning(command):
+    wait_until(lambda: "trying again for up to" in command.err.read_text() or not command.running(), "a warning")
+    assert command.running()
+
+
+@hurried
+def test_a_night_waits_for_a_store_that_it_has_reached_before(saved, proxy, tmp_path):
+    away(proxy)
+    commands = [saved.start("backup", tmp_path / "tree", *SMALL), saved.start("join", "--wait", *SMALL)]
+    for command in commands:
+        await_warning(command)
+    away(proxy, None)
+    assert commands[0].wait().summary["verdict"] == "complete"
+
+
+@hurried
+def test_a_machine_without_a_cache_waits_only_for_a_store_that_says_it_is_busy(saved, proxy, tmp_path):
+    fresh = {"XDG_CACHE_HOME": str(tmp_path / "fresh")}
+    for fault in ("lose", (503, "")):
+        away(proxy, fault)
+        assert "trying again" not in saved("backup", tmp_path / "tree", env=fresh, code=4).stderr
+    away(proxy, (503, "SlowDown"))
+    backup = saved.start("backup", tmp_path / "tree", *SMALL, env=fresh)
+    await_warning(backup)
+    away(proxy, None)
+    backup.wait()
+
+
+@hurried
+def test_refused_keys_and_an_interrupt_end_the_wait(saved, proxy, tmp_path):
+    away(proxy)
+    interrupted, refused = (saved.start("backup", tmp_path / "tree") for _ in range(2))
+    await_warning(interrupted)
+    interrupted.process.terminate()
+    assert "interrupted" in interrupted.wait(code=4).stderr
+    await_warning(refused)
+    away(proxy, (403, "AccessDenied"))
+    assert "AccessDenied" in refused.wait(code=1).stderr
+
+
+@hurried
+def test_a_night_waits_for_its_ledger_but_not_for_a_mistyped_one(sheaf, etcd, tmp_path):
+    sheaf("init", "--ledger", etcd.location)
+    tree = write(tmp_path / "tree/file").parent
+    assert "trying again" not in sheaf("backup", tree, "--ledger", f"etcd://127.0.0.1:{free_port()}", code=4).stderr
+    etcd.stop()
+    backup = sheaf.start("backup", tree, *SMALL)
+    await_warning(backup)
+    etcd.members[0].start()
+    assert backup.wait().summary["verdict"] == "complete"
+
+
+@hurried
+def test_a_source_that_is_away_is_awaited_beside_the_others(owned, repo, tmp_path):
+    source = owned(Simfs, "--files", 100)
+    repo.backup(source, "--name", "far", *SMALL)
+    simfs("down", source.folder)
+    mistyped = repo("backup", f"simfs://127.0.0.1:{free_port()}/", "--name", "far", code=4)
+    assert "trying again" not in mistyped.stderr
+    near = write(tmp_path / "tree/file").parent
+    tables = "".join(f'[[source]]\nname = "{name}"\npath = "{path}"\n'
+                     for name, path in (("far", source), ("near", near)))
+    backup = repo.start("backup", "--config", write(tmp_path / "sheaf.toml", tables.encode()), *SMALL)
+    assert backup.wait_for("summary")["source"] == "near"
+    await_warning(backup)
+    simfs("up", source.folder)
+    assert [line["verdict"] for line in backup.wait().lines("summary")] == ["complete"] * 2
+
+
+@hurried
+def test_a_night_does_not_start_again_once_it_has_read_its_list_from_a_pipe(saved, proxy, tmp_path):
+    os.mkfifo(pipe := tmp_path / "list")
+    backup = saved.start("backup", tmp_path / "tree", "--changes", pipe, *SMALL)
+    with open(pipe, "w"):
+        away(proxy)
+    assert "trying again for up to" not in backup.wait(code=4).stderr

@@ -34,7 +34,7 @@ def through(proxy):
 def saved(owned, minio, proxy, tmp_path):
     """A repository behind the proxy, with one snapshot of `tree`."""
     repo = owned(Sheaf, through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     write(tmp_path / "tree" / "file", bytes(range(256)) * 4096)
     repo.backup(tmp_path / "tree", *SMALL)
     return repo
@@ -133,14 +133,18 @@ def test_prune_removes_the_uploads_of_runs_that_have_ended(saved, proxy, tmp_pat
 
 
 @hurried
-def test_an_upload_is_not_aborted_while_a_part_may_arrive(saved, proxy, tmp_path):
+@pytest.mark.parametrize("abort_seconds", [0, 1])
+def test_an_upload_is_not_aborted_while_a_part_may_arrive(saved, proxy, tmp_path, clock, abort_seconds):
+    """The part is sent again once another upload has got through, and so before a slow abort of that has ended."""
     proxy.held.append("partNumber=2")
+    proxy.spoil_path = lambda method, _: clock.sleep(abort_seconds) if method == "DELETE" else None
     write(tmp_path / "tree/large", os.urandom(20 << 20))
     backup = saved.start("backup", tmp_path / "tree", *SMALL)
     wait_until(lambda: "left a write unanswered" in backup.err.read_text() + backup.out.read_text(), "giving it up")
     proxy.held.clear()
     backup.wait()
-    assert not any(method == "DELETE" for method, _, _ in proxy.requests)
+    # The upload that shows that others get through is aborted, once its part has been answered.
+    assert not any(method == "DELETE" and "/markers/probe-" not in path for method, path, _ in proxy.requests)
 
 
 @hurried

@@ -19,7 +19,7 @@ def site(owned, minio, tmp_path):
     """A repository of three nights behind a proxy, and their ids."""
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
     repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_S3_LISTING_LAG": str(LAG_SECONDS)})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     ids = []
     for night in range(3):
         write(tmp_path / "tree" / "file", b"night %d" % night)

@@ -81,7 +81,7 @@ def test_a_key_that_stays_locked_does_not_hold_a_run_up(owned, minio, tmp_path, 
     """As MinIO does with each key that a lost member was writing."""
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
     repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", minio.env)
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     contents = os.urandom(size)
     write(tmp_path / "tree" / "file", contents)
     seen = []

@@ -25,8 +25,7 @@ def cold(request, owned, tmp_path):
         minio = request.getfixturevalue("minio")
         proxy = owned(FaultyProxy, minio.address, lambda *_: None)
         repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf/site", {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-        repo("init", "--ledger", tmp_path / "ledger")
-        repo.cheapen_key()
+        repo.init(tmp_path / "ledger")
         repo.tape, repo.proxy = S3Tape(proxy, tmp_path / "minio-0/data/sheaf"), proxy
     else:
         repo = request.getfixturevalue("repo")
@@ -228,7 +227,7 @@ def test_a_cold_copy_sorts_what_it_pulls_from_a_warm_origin(repo, owned, tmp_pat
     tree = tmp_path / "tree"
     write(tree / "small", os.urandom(9000))
     copy = owned(Sheaf, tmp_path / "copy")
-    copy("init")
+    copy.init()
     copy("set", "cold", "on")
     copy.tape, copy.out = Hsm(copy.path, tmp_path / "tapes"), tmp_path / "out"
     for name in "ab":

@@ -18,8 +18,7 @@ def tree(tmp_path):
 
 
 def test_a_store_that_has_lost_its_newest_snapshot(sheaf, tree, tmp_path):
-    sheaf("init", "--ledger", tmp_path / "ledger")
-    sheaf.cheapen_key()
+    sheaf.init(tmp_path / "ledger")
     sheaf.backup(tree, *ONE)
     lost = sheaf.backup(tree, *ONE)["snapshot"]
     for path in [path for path in sheaf.path.rglob("*") if lost in str(path) and path.is_file()]:
@@ -64,7 +63,7 @@ def test_twins_that_were_written_once(repo, tree, kind):
 def test_an_archived_bundle_that_a_resumed_check_has_met(owned, minio, tree, tmp_path):
     proxy = owned(FaultyProxy, minio.address, lambda *_: None)
     repo = owned(Sheaf, f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
-    repo("init", "--ledger", tmp_path / "ledger")
+    repo.init(tmp_path / "ledger")
     repo.backup(tree, *ONE)
     check = ("check", "--read-data", *ONE)
     proxy.held.append(".bundle")

@@ -139,29 +139,31 @@ def test_a_directory_that_has_left_the_class_unlisted_is_extracted_after_daily_f
     assert witness in [line["id"] for line in site.forget("--json").lines() if line.get("action") == "forget"]
 
 
-class NotExtracted(AssertionError):
-    pass
-
-
 @needs_root
-@pytest.mark.xfail(strict=True, raises=NotExtracted, reason="an extract takes its part of ~lost by old paths alone")
-def test_a_directory_that_has_left_the_class_unlisted_is_extracted_from_lost(site):
+@pytest.mark.parametrize("then", ["removed", "replaced", "listed"])
+def test_a_directory_that_has_left_the_class_unlisted_is_extracted_from_lost(site, then):
     site.repo.prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+    stranger = write(site.path / "other/never/draft", b"of no class")
     site.nights("01-01")
-    thesis = write(site.path / "trial-a/old/thesis", b"years of work")
+    thesis = write(site.path / "trial-a/old/deep/thesis", b"years of work")
     (site.path / "trial-a/closed").mkdir(mode=0)
     site.repo("backup", "--time", "2020-01-20", *SMALL, code=3)
     thesis.rename(site.path / "trial-a/closed/thesis")
-    (old := thesis.parent.rename(site.path / "other/old")).chmod(0)
+    (old := thesis.parents[1].rename(site.path / "other/old")).chmod(0)
     site.repo("backup", "--time", "2020-01-21", *SMALL, code=3)
-    old.rmdir()
-    for day in ("01-22", "02-01"):
+    stranger.unlink()
+    old.chmod(0o700)
+    if then != "listed":
+        shutil.rmtree(old)
+    if then != "removed":
+        write(old / "deep/later", b"of no class")
+    for day in ("01-22", "01-23", "02-01", "02-02", "03-01"):
         site.repo("backup", "--time", f"2020-{day}", *SMALL, code=3)
-    site.forget()
-    assert b"years of work" in site.repo("dump", "latest", ".", "--with-lost", "--source", "site", code=None).out
+        site.forget(code=3 if day == "03-01" else 0)  # by then it asks about the closed directory
     extracts = [site.repo("dump", extract, ".", "--with-lost", code=None).out for extract in site.ids("site.long")]
-    if not any(b"years of work" in extract for extract in extracts):
-        raise NotExtracted
+    assert [b"years of work" in extract for extract in extracts] == [False, True, True]
+    assert not any(b"of no class" in extract for extract in extracts)
+    site.repo("check")
 
 
 def test_a_snapshot_is_forgotten_by_its_id_only_while_another_can_stand_for_its_month(site):
@@ -258,8 +260,7 @@ def test_a_refusal_names_all_that_force_would_accept(site, kept):
 def test_an_extract_that_finds_no_room_holds_up_no_other_snapshot(owned, tmp_path):
     disk = owned(Local, "ext4", None, "256M").path
     site = Site(owned(Sheaf, disk / "repo"), tmp_path)
-    site.repo("init")
-    site.repo.cheapen_key()
+    site.repo.init()
     site.nights("01-31", "02-01", "02-02")
     with open(disk / "filler", "wb", buffering=0) as filler:
         for size in (1 << 20, 1024):

@@ -30,7 +30,7 @@ def ids(repo):
 
 def test_a_copy_outlives_its_origin(owned, repo, tree, tmp_path):
     copy = owned(Sheaf, tmp_path / "copy", {"SHEAF_PASSWORD": "another"})
-    copy("init")
+    copy.init()
     to = ("copy", "--to", copy.path, "--to-password-file", write(tmp_path / "password", b"another"), *SMALL, "--json")
     repo.backup(tree, *SMALL)
     repo("hold", "latest", "--reason", "audit")
@@ -106,7 +106,7 @@ def test_a_killed_copy_to_s3_resumes(owned, repo, minio, tree, tmp_path):
 
 def test_a_copy_asks_no_ledger_that_its_origin_names(sheaf, etcd, tree, tmp_path):
     """Whoever can write the origin could name a server of their own, and so get the puller's login."""
-    sheaf("init", "--ledger", etcd.location)
+    sheaf.init(etcd.location)
     sheaf.backup(tree, "--name", "home", *SMALL)
     etcd.stop()
     with socket.create_server(("127.0.0.1", int(re.search(r":(\d+)", etcd.location)[1]))) as impostor:
@@ -120,7 +120,7 @@ def test_a_copy_asks_no_ledger_that_its_origin_names(sheaf, etcd, tree, tmp_path
 @pytest.mark.parametrize("rule, displaced", [("--keep-daily", 0), ("--keep-last", 1)])
 def test_a_flood_of_backdated_snapshots_displaces_only_one(owned, repo, tmp_path, rule, displaced):
     copy = owned(Sheaf, tmp_path / "copy")
-    copy("init")
+    copy.init()
     for second, text in enumerate((b"good", b"junk")):
         for day in (1, 2, 3):
             repo.backup(write(tmp_path / "one/file", text).parent, "--time", f"2026-01-0{day} 01:00:0{second}", *SMALL)
@@ -143,7 +143,7 @@ def test_a_source_that_is_refused_holds_up_no_other(owned, repo, tree, tmp_path)
 
 def test_a_repository_with_backups_of_its_own_is_no_copy(owned, repo, tree, tmp_path):
     other = owned(Sheaf, tmp_path / "other")
-    other("init")
+    other.init()
     other.backup(tree, *SMALL)
     assert "Copy to a new place" in repo("copy", "--to", other.path, code=1).stderr
     assert "this same repository" in repo("copy", "--to", repo.path, code=1).stderr

@@ -111,6 +111,13 @@ def test_old_versions_deny_the_exit_0_even_if_versioning_is_suspended(bucket, mi
     assert holders(*in_minio(tmp_path), tmp_path / "ledger") == []
 
 
+def test_the_upload_of_a_probe_that_was_cut_off_holds_up_no_erasure(bucket, minio, home):
+    back_up(bucket, home)
+    ask("-X", "POST", f"{minio.url}/sheaf/site/markers/probe-0123456789abcdef?uploads=")
+    erase_and_prune(bucket)
+    assert "<Key>" not in ask(f"{minio.url}/sheaf?uploads=")
+
+
 def test_no_prune_ends_an_erasure_while_an_upload_may_hold_its_bytes(plain, bucket, minio, home, tmp_path):
     back_up(plain, home)
     answers = iter([(503, "ServiceUnavailable")])

@@ -14,8 +14,7 @@ from trees import MIB, write
 def full(owned, tmp_path):
     disk = owned(Local, "ext4", size="32M").path
     repo = owned(Sheaf, disk / "repo", {"XDG_CACHE_HOME": str(disk / "cache")})
-    repo("init")
-    repo.cheapen_key()
+    repo.init()
     for _ in range(2):
         repo.backup(write(tmp_path / "tree/file", os.urandom(2 * MIB)).parent, *ONE)
     repo("forget", "--keep-last", 1)

@@ -136,7 +136,7 @@ def test_a_hold_needs_a_name(repo):
 def test_proof_is_read_from_the_disk(owned, tree, command):
     disk = owned(Local, "ext4")
     repo = owned(Sheaf, disk.path / "repo")
-    repo("init")
+    repo.init()
     repo.backup(tree, *SMALL)
     stored = max(files_in(repo.path / "packs"), key=lambda path: path.stat().st_size).read_bytes()
     repo(*command)
@@ -149,7 +149,7 @@ def test_proof_is_read_from_the_disk(owned, tree, command):
 
 def test_a_ledger_from_before_a_source_was_removed_is_refused_and_rebuilt(sheaf, tree, tmp_path):
     ledger = tmp_path / "ledger"
-    sheaf("init", "--ledger", ledger)
+    sheaf.init(ledger)
     sheaf.backup(tree, "--name", "home", *SMALL)
     shutil.copytree(ledger, tmp_path / "older")
     sheaf("forget", "--source", "home", "--all", "--prune")
@@ -174,7 +174,7 @@ def test_a_ledger_is_rebuilt_past_a_snapshot_that_cannot_be_read(repo, tree, los
 
 
 def test_rebuilding_says_that_a_ledger_is_newer_than_its_store(sheaf, tree, tmp_path):
-    sheaf("init", "--ledger", tmp_path / "ledger")
+    sheaf.init(tmp_path / "ledger")
     sheaf.backup(tree, *SMALL)
     shutil.copytree(sheaf.path, tmp_path / "older")
     sheaf.backup(tree, *SMALL)
@@ -186,7 +186,7 @@ def test_rebuilding_says_that_a_ledger_is_newer_than_its_store(sheaf, tree, tmp_
 
 
 def test_a_backup_names_the_way_on_for_a_store_that_was_put_back_in_place(sheaf, tree, tmp_path):
-    sheaf("init", "--ledger", tmp_path / "ledger")
+    sheaf.init(tmp_path / "ledger")
     sheaf.backup(tree, *SMALL)
     older = set(files_in(sheaf.path))
     sheaf.backup(tree, *SMALL)
@@ -203,7 +203,7 @@ def small_disk(request, sheaf):
     sheaf.path.mkdir()
     run("mount", "-t", "tmpfs", "-o", "size=150M,nr_inodes=1000", "tmpfs", sheaf.path)
     request.addfinalizer(lambda: unmount(sheaf.path))
-    sheaf("init")
+    sheaf.init()
     return sheaf
 
 
@@ -222,7 +222,7 @@ def test_forget_and_prune_free_a_disk_that_has_no_inodes_left(small_disk, tmp_pa
 def test_a_prune_that_frees_nothing_leaves_the_reserve(owned, tree):
     disk = owned(Local, "ext4", size="32M")
     repo = owned(Sheaf, disk.path / "repo")
-    repo("init")
+    repo.init()
     repo.backup(tree, *SMALL)
     run("dd", "if=/dev/zero", f"of={disk.path}/filler", "bs=1k", code=1)
     run("sync", "--file-system", disk.path)

@@ -14,8 +14,7 @@ pytestmark = needs_root
 
 def back_up(owned, disk, tree, nights):
     repo = owned(Sheaf, disk.path / "repo")
-    repo("init")
-    repo.cheapen_key()
+    repo.init()
     for night in range(nights):
         write(tree / "changing", os.urandom(MIB))
         write(tree / f"lasting-{night}", os.urandom(300_000))

@@ -71,7 +71,7 @@ def test_served_metrics_follow_the_ledger(sheaf, tmp_path):
     def ledger_is_up(url):
         text = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url).read().decode()
         return next(line for line in text.splitlines() if line.startswith('sheaf_up{part="ledger"')).endswith(" 1")
-    sheaf("init", "--ledger", tmp_path / "old")
+    sheaf.init(tmp_path / "old")
     noted, typed = (sheaf.start("metrics", "--listen", "127.0.0.1:0", *options).wait_for("listening")["url"]
                     for options in ((), ("--ledger", tmp_path / "old")))
     sheaf("rebuild-ledger", "--ledger", tmp_path / "new")

@@ -1,0 +1,144 @@
+#include "backup/run/rescan_schedule.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
+
+namespace sheaf {
+namespace {
+
+constexpr double kNight = 24 * 3600;
+// The next run is expected at most this much later than the longest interval so far, and within 30 hours.
+constexpr double kLateness = 1.25;
+// A long run or a long pause must not leave the next run to check the whole tree, unless that is late.
+constexpr double kMostNights = 3;
+// A stretch with so many cuts inside has at least twice the usual size.
+constexpr ptrdiff_t kCutsToDivide = 3;
+// Multiples of the golden ratio: those that are least, modulo 2^32, are spread evenly.
+constexpr uint32_t kSpread = 0x9e3779b9;
+
+double secondsBetween(Time from, Time to) {
+  return static_cast<double>(to.seconds - from.seconds) +
+         (static_cast<double>(to.nanoseconds) - from.nanoseconds) / 1e9;
+}
+
+struct Pace {
+  double lap = 0;          // the seconds in which all must be looked at
+  double outstanding = 0;  // those that tonight's share stands for
+
+  double partFor(double seconds) const { return seconds >= lap ? 1 : seconds / lap; }
+};
+
+Pace paceOf(const RescanSchedule& rescan_schedule, Duration period, Time now) {
+  // After a clock that was ahead, a night's share is as good a guess as any.
+  const double elapsed = now < rescan_schedule.moved ? kNight : secondsBetween(rescan_schedule.moved, now);
+  std::set<Time> runs;
+  for (const RescanSchedule::Stretch& stretch : rescan_schedule.stretches) runs.insert(stretch.looked);
+  double longest = elapsed;
+  for (auto run = runs.begin(); run != runs.end() && std::next(run) != runs.end(); ++run)
+    longest = std::max(longest, secondsBetween(*run, *std::next(run)));
+  return {toSeconds(period) - kLateness * std::min(longest, kNight), std::min(elapsed, kMostNights * kNight)};
+}
+
+}  // namespace
+
+std::optional<Time> RescanSchedule::oldestReview() const {
+  const Time oldest = stretches.empty() ? Time{} : std::ranges::min(stretches, {}, &Stretch::looked).looked;
+  return oldest == Time{} ? std::nullopt : std::optional(oldest);
+}
+
+bool RescanSchedule::needsShare(Duration period, Time now) const {
+  if (period <= 0s) return false;
+  const Pace pace = paceOf(*this, period, now);
+  return pace.partFor(pace.outstanding) * kSmallestShare >= 1 || late(period, now) > 0;
+}
+
+void RescanSchedule::recut(const std::vector<ObjectId>& cuts) {
+  std::vector<Stretch> next;
+  bool follows_small = false;
+  for (size_t i = 0; i < stretches.size(); ++i) {
+    const Stretch& stretch = stretches[i];
+    const auto first = std::ranges::upper_bound(cuts, stretch.from);
+    const auto end = i + 1 < stretches.size() ? std::ranges::lower_bound(cuts, stretches[i + 1].from) : cuts.end();
+    const bool is_small = i > 0 && std::ranges::lower_bound(cuts, stretch.from) == end;
+    if (is_small && follows_small) {
+      next.back().looked = std::min(next.back().looked, stretch.looked);
+    } else {
+      next.push_back(stretch);
+    }
+    follows_small = is_small;
+    if (end - first < kCutsToDivide) continue;
+    for (auto cut = first; cut != end; ++cut) next.push_back({*cut, stretch.looked});
+  }
+  stretches = std::move(next);
+}
+
+RescanSchedule::Share RescanSchedule::due(Duration period, Time now) const {
+  const Pace pace = paceOf(*this, period, now);
+  const auto countFor = [&](double seconds) {
+    return static_cast<size_t>(std::ceil(pace.partFor(seconds) * static_cast<double>(stretches.size())));
+  };
+  // Stretches that were divided may have pushed others back in the queue.
+  const size_t overdue = std::ranges::count_if(
+      stretches, [&](const Stretch& stretch) { return secondsBetween(stretch.looked, now) > pace.lap; });
+  Share share(stretches.size());
+  std::iota(share.begin(), share.end(), 0);
+  // Neighbours lie on one metadata server. A check that is dated after now, by a clock that was ahead, is of no known
+  // age.
+  std::ranges::sort(share, {}, [&](uint32_t place) {
+    const Time looked = stretches[place].looked;
+    return std::pair(looked > now ? Time{} : looked, place * kSpread);
+  });
+  share.resize(
+      std::max({countFor(pace.outstanding), std::min(overdue, countFor(kMostNights * kNight)), late(period, now)}));
+  return share;
+}
+
+size_t RescanSchedule::late(Duration period, Time now) const {
+  if (period <= 0s || counted_from == Time{}) return 0;
+  return std::ranges::count_if(stretches, [&](const Stretch& stretch) {
+    return secondsBetween(std::max(stretch.looked, counted_from), now) > 2 * toSeconds(period);
+  });
+}
+
+void RescanSchedule::advance(const Share& share, Time now) {
+  for (const uint32_t place : share) stretches.at(place).looked = moved = now;
+}
+
+uint32_t RescanSchedule::placeOf(ObjectId id) const {
+  return std::ranges::upper_bound(stretches, id, {}, &Stretch::from) - stretches.begin() - 1;
+}
+
+void RollingState::recut(const std::vector<ObjectId>& cuts) {
+  RescanSchedule exact = rescan_schedule;
+  if (exact_looks.size() == exact.stretches.size()) {
+    for (size_t i = 0; i < exact_looks.size(); ++i) exact.stretches[i].looked = exact_looks[i];
+  }
+  rescan_schedule.recut(cuts);
+  exact.recut(cuts);
+  exact_looks.clear();
+  for (const RescanSchedule::Stretch& stretch : exact.stretches) exact_looks.push_back(stretch.looked);
+}
+
+void RollingState::advance(const RescanSchedule::Share& share, Time now) {
+  rescan_schedule.advance(share, now);
+  for (const uint32_t place : share) {
+    if (!std::ranges::binary_search(by_status, place)) exact_looks.at(place) = now;
+  }
+}
+
+void RollingState::chooseByStatus(Duration period, Time now) {
+  by_status = due;
+  std::ranges::sort(by_status, std::greater(),
+                    [&](uint32_t place) { return std::pair(exact_looks[place], place * kSpread); });
+  // Each night takes its part of the exact looks, so that they do not all fall into one lap.
+  by_status.resize(due.size() - due.size() / kLapsOfExactLook);
+  std::erase_if(by_status, [&](uint32_t place) {
+    const double age = secondsBetween(exact_looks[place], now);
+    return age < 0 || age > (kLapsOfExactLook - 1) * toSeconds(period);
+  });
+  std::ranges::sort(by_status);
+}
+
+}  // namespace sheaf
