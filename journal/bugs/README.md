@@ -184,6 +184,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Jobs, leads and machines
 
+- [A cap that was set as a run opened was lost](engine/a-cap-set-as-the-run-opens.md)
 - [A restored ledger brought back a run that a prune had taken for dead](engine/a-dead-run-came-back.md)
 - [A run that the ledger had forgotten was said to have ended](engine/a-forgotten-run-said-to-have-ended.md)
 - [A joiner's dead mount spoiled the run](engine/a-joiners-dead-mount.md)

@@ -116,15 +116,23 @@ auto prepareSwap(Workspace& workspace, const std::string& key, Ledger::Version e
   };
 }
 
-// Whatever the key holds, also if that is damaged. It writes nothing if there is no change.
-template <typename Record>
-void writeRecord(Workspace& workspace, const std::string& key, const Record& record) {
+// Swaps in what `change` makes of the record, and returns that. A damaged record counts as a default one. Otherwise it
+// writes nothing if there is no change.
+template <typename Record, typename Change>
+Record changeRecord(Workspace& workspace, const std::string& key, const Change& change) {
   while (true) {
     const Ledger::Value value = workspace.ledger.get(key);
-    bool same = false;
-    tolerate(Fault::kDamaged, [&] { same = openRecord<Record>(workspace, key, value).record == record; });
-    if (same || prepareSwap(workspace, key, value.version, record)()) return;
+    std::optional<Record> found;
+    tolerate(Fault::kDamaged, [&] { found = openRecord<Record>(workspace, key, value).record; });
+    Record record = change(found.value_or(Record{}));
+    if (found == record || prepareSwap(workspace, key, value.version, record)()) return record;
   }
+}
+
+// Whatever the key holds.
+template <typename Record>
+void writeRecord(Workspace& workspace, const std::string& key, const Record& record) {
+  changeRecord<Record>(workspace, key, [&](const Record&) { return record; });
 }
 
 // The keys and objects of one run.

@@ -257,7 +257,7 @@ class EtcdLedger final : public Ledger {
     while (cluster_.empty() && !tryToChooseCluster()) {
       // If nobody serves, this says why.
       const HttpResponse response = post(kMembersMethod, Json::object(), "");
-      if (response.status != 200 && !wantsLogin(response)) failRefused(response);
+      if (response.status != 200 && !wantsLogin(response) && !isDenied(response)) failRefused(response);
       if (now() - began > kVotePatience) {
         fail(Fault::kUnavailable, "{}",
              split_ ? "the ledger's endpoints belong to different etcd clusters: has a member lost its disk?"

@@ -63,14 +63,26 @@ std::optional<Resumption> judge(Workspace& workspace, Run& run, const RunRequest
   return resumption;
 }
 
-// A machine that waits to join can be at work before the command that opened the run takes another step. If another
-// command opens the run, this write fails, or comes before that one's applyLimits().
+// Puts a new run's caps in place of the last one's. Once a run can be seen, a machine may join it and `sheaf limit` may
+// change them. So these swaps, on versions from before there was a run, undo neither that nor another command's caps.
 void capBeforehand(Workspace& workspace, const RunRequest& request) {
-  if (request.limits == LimitOptions{}) return;
-  const std::string key = limitsKey(request.name);
-  const Ledger::Version version = workspace.ledger.get(key).version;
-  if (const std::optional<Run> run = findRun(workspace, request.name); run && run->live()) return;
-  prepareSwap(workspace, key, version, request.limits.over({}))();
+  const std::string asked_key = askedKey(request.name);
+  const std::string limits_key = limitsKey(request.name);
+  while (true) {
+    const Ledger::Value asked = workspace.ledger.get(asked_key);
+    const Ledger::Value limits = workspace.ledger.get(limits_key);
+    bool has_none = false;
+    tolerate(Fault::kDamaged, [&] {
+      has_none = openRecord<LimitOptions>(workspace, asked_key, asked).record == LimitOptions{} &&
+                 openRecord<Limits>(workspace, limits_key, limits).record == Limits{};
+    });
+    if (has_none && request.limits == LimitOptions{}) return;
+    if (const std::optional<Run> run = findRun(workspace, request.name); run && run->live()) return;
+    if (!prepareSwap(workspace, asked_key, asked.version, request.limits)()) continue;
+    if (prepareSwap(workspace, limits_key, limits.version, request.limits.over({}))()) return;
+    // They are not in place, so they must be news to applyLimits().
+    writeRecord(workspace, asked_key, LimitOptions{});
+  }
 }
 
 // What the command has asked of the store since it opened the run. A lead would have to begin again for that.
@@ -115,10 +127,7 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
     capBeforehand(workspace, request);
     run = openRun(workspace, request.name, request.kind, fresh.parameters, fresh.start, fresh.id);
     if (run->id != fresh.id) continue;
-    if (request.outlives_ledger) {
-      applyLimits(workspace, {*run}, request.limits);
-      if (request.set_deadline) request.set_deadline(*run);
-    }
+    if (request.outlives_ledger && request.set_deadline) request.set_deadline(*run);
     if (!secure(workspace, request, *run)) {
       run = findRun(workspace, request.name);
       continue;
@@ -132,13 +141,8 @@ OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const Pr
 Limits applyLimits(Workspace& workspace, const OpenedRun& opened, LimitOptions given) {
   const std::string& name = opened.run.name;
   const std::string asked_key = askedKey(name);
-  Limits limits;
   LimitOptions asked;
-  if (opened.resumed) {
-    // Damaged records are written anew.
-    tolerate(Fault::kDamaged, [&] { limits = readLimits(workspace, name); });
-    tolerate(Fault::kDamaged, [&] { asked = readRecord<LimitOptions>(workspace, asked_key).record; });
-  }
+  tolerate(Fault::kDamaged, [&] { asked = readRecord<LimitOptions>(workspace, asked_key).record; });
   const auto takeNews = [](auto& wanted, auto& last) {
     if (wanted == last) wanted.reset();
     if (wanted) last = wanted;
@@ -146,8 +150,8 @@ Limits applyLimits(Workspace& workspace, const OpenedRun& opened, LimitOptions g
   takeNews(given.operations, asked.operations);
   takeNews(given.bytes, asked.bytes);
   takeNews(given.greedy, asked.greedy);
-  limits = given.over(limits);
-  writeLimits(workspace, name, limits);
+  const Limits limits =
+      changeRecord<Limits>(workspace, limitsKey(name), [&](const Limits& found) { return given.over(found); });
   writeRecord(workspace, asked_key, asked);
   return limits;
 }

@@ -62,8 +62,8 @@ struct OpenedRun {
 // Throws if the open run may neither go on nor be replaced.
 OpenedRun openOrResume(Workspace& workspace, const RunRequest& request, const ProgramFactory& factory);
 
-// Sets a new run's caps. Of a resumed run's it changes only those that are given with another value than last
-// time, so a command that is merely repeated undoes no `sheaf limit`. Returns the caps that now hold.
+// Changes only the caps that are given with another value than the run was last given. So neither the command that
+// opened it nor one that is merely repeated undoes a `sheaf limit`. Returns the caps that now hold.
 Limits applyLimits(Workspace& workspace, const OpenedRun& opened, LimitOptions given);
 
 }  // namespace sheaf

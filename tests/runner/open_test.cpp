@@ -36,10 +36,12 @@ class ForgetfulLedger final : public Ledger {
       ledger_->swap(key, expected, bytes);
       std::exchange(meanwhile, {})();
     }
+    if (before_swap_of_caps && key.starts_with(limitsKey(""))) std::exchange(before_swap_of_caps, {})();
     return ledger_->swap(key, expected, bytes);
   }
 
   std::function<void()> meanwhile;
+  std::function<void()> before_swap_of_caps;
 
  private:
   std::unique_ptr<Ledger> ledger_ = makeMemoryLedger();
@@ -92,6 +94,40 @@ TEST_F(OpenOrResume, ARunHasItsCapsFromTheFirstMoment) {
     EXPECT_TRUE(open("late", overtake, {.operations = 1000}).resumed);
     EXPECT_EQ(cap, 7);
     EXPECT_EQ(readLimits(workspace_, "name").operations_per_second, 7);
+  });
+}
+
+TEST_F(OpenOrResume, ACapThatIsChangedAsSoonAsTheRunShowsIsKept) {
+  run([&] {
+    outlives_ledger_ = true;
+    for (const LimitOptions& given : {LimitOptions{.operations = 50}, {.operations = 50}, {}, {}}) {
+      ledger_->meanwhile = [&] {
+        EXPECT_EQ(readLimits(workspace_, "name"), given.over({})) << "not those of the last run";
+        writeLimits(workspace_, "name", {.operations_per_second = 7});
+      };
+      EXPECT_EQ(applyLimits(workspace_, open("first", {}, given), given).operations_per_second, 7);
+      EXPECT_EQ(readLimits(workspace_, "name").operations_per_second, 7);
+      abortRun(workspace_, "name");
+    }
+  });
+}
+
+TEST_F(OpenOrResume, AResumingCommandUndoesNoChangeOfAnotherCap) {
+  run([&] {
+    open("first");
+    ledger_->before_swap_of_caps = [&] { writeLimits(workspace_, "name", {.bytes_per_second = 9}); };
+    applyLimits(workspace_, open("first"), {.operations = 7});
+    EXPECT_EQ(readLimits(workspace_, "name"), (Limits{.operations_per_second = 7, .bytes_per_second = 9}));
+  });
+}
+
+TEST_F(OpenOrResume, ACommandThatIsOvertakenBetweenItsWritesStillGetsItsCaps) {
+  run([&] {
+    const LimitOptions given{.operations = 7};
+    ledger_->before_swap_of_caps = [&] { applyLimits(workspace_, open("first"), {}); };
+    const OpenedRun opened = open("late", {}, given);
+    EXPECT_TRUE(opened.resumed);
+    EXPECT_EQ(applyLimits(workspace_, opened, given).operations_per_second, 7);
   });
 }
 

@@ -357,7 +357,7 @@ void backgroundPriorityWorkload(Simulation& simulation) {
   double rate = 1 / toSeconds(Scene::kService);
   if (world.chance(0.4)) {
     rate /= 2;
-    writeLimits(cluster.records, "errands", {.operations_per_second = static_cast<uint64_t>(rate)});
+    cluster.most_operations = static_cast<uint64_t>(rate);
     ++world.seen["cap"];
   }
   sendBeside(simulation, scene, [] {});

@@ -142,6 +142,7 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   commandIn(servers, [&](Repository& repository, Workspace& workspace) {
     RunRequest request{kind, kind.substr(0, kind.find('-')), parameters};
     request.outlives_ledger = outlives_ledger || request.kind == "backup";
+    request.limits.operations = most_operations;
     const OpenedRun opened = openOrResume(workspace, request, factoryOf(drive->make, repository));
     if (opened.resumed) ++world.seen["resumed by a command"];
     run = opened.run;

@@ -57,10 +57,11 @@ class Cluster : public Servers {
   std::optional<uint32_t> walkers_each;
   uint64_t checkpoint_interval_ms;
   uint32_t jobs_each = 1;
-  bool outlives_ledger = false;    // every run, as a backup does
-  uint64_t files_withdrawn = 0;    // from the source after the run had gone back, so it cannot read them again
-  bool driven = true;              // or all jobs only join, and go by the run's clock
-  std::set<std::string> given_up;  // runs that an old ledger may show as live again
+  bool outlives_ledger = false;             // every run, as a backup does
+  std::optional<uint64_t> most_operations;  // the cap of its runs
+  uint64_t files_withdrawn = 0;             // from the source after the run had gone back, so it cannot read them again
+  bool driven = true;                       // or all jobs only join, and go by the run's clock
+  std::set<std::string> given_up;           // runs that an old ledger may show as live again
   std::map<std::string, Counters> decided_with;  // for runs whose records the ledger has lost since
   // What a backup does before it opens its run.
   std::function<void(Repository&)> repeat_command;

@@ -414,7 +414,7 @@ void stallingLeadWorkload(Simulation& simulation) {
 
 void stuckUnderCapWorkload(Simulation& simulation) {
   World& world = simulation.world;
-  writeLimits(simulation.cluster.records, "tally", {.operations_per_second = 1000});
+  simulation.cluster.most_operations = 1000;
   const Shape shape{.entries = 20, .fan_out = 3, .width = 4, .task_ns = 20'000'000, .stuck_entry = world.below(20)};
   tally(simulation, shape, [&](const auto& work) {
     if (!within(60s, work)) fail(Fault::kFailed, "a stuck task had no successor within a minute");

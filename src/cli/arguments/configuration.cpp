@@ -122,6 +122,9 @@ Setting makeSetting(const std::string& path, std::string_view command, const tom
   return setting;
 }
 
+// An option of `forget`. A misspelt one counts too, so that the nearest rule is suggested.
+bool isRetentionRule(std::string_view key) { return key.starts_with("keep-") && key != "keep-lost"; }
+
 ConfiguredClass makeClass(const std::string& path, const toml::table& table, const ConfiguredSource& source) {
   ConfiguredClass made;
   for (const auto& [key, node] : table) {
@@ -130,7 +133,7 @@ ConfiguredClass makeClass(const std::string& path, const toml::table& table, con
       made.name = asText(node, setting);
     } else if (setting.key == "projects") {
       made.projects = setting.values;
-    } else if (setting.key.starts_with("keep-")) {
+    } else if (isRetentionRule(setting.key)) {
       made.rules.push_back(std::move(setting));
     } else {
       fail(Fault::kUsage,
@@ -154,7 +157,7 @@ ConfiguredSource makeSource(const std::string& path, const toml::table& table) {
   ConfiguredSource source;
   for (const auto& [key, node] : table) {
     if (key.str() == "class") continue;
-    Setting setting = makeSetting(path, key.str().starts_with("keep-") ? "forget" : "backup", key, node);
+    Setting setting = makeSetting(path, isRetentionRule(key.str()) ? "forget" : "backup", key, node);
     if (describesRepository(setting.key)) setting.command.clear();
     if (setting.key == "name" || setting.key == "path") {
       (setting.key == "name" ? source.name : source.path) = asText(node, setting);

@@ -1,6 +1,7 @@
 #include "backup/run/parameters.h"
 #include "cli/arguments/run_choice.h"
 #include "cli/output/output.h"
+#include "engine/records.h"
 #include "engine/resume_points.h"
 #include "repository/places.h"
 #include "restore/restore.h"
@@ -12,15 +13,18 @@ namespace {
 
 Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options, bool default_pace) {
   const Run run = choice.require(runner.workspace());
-  Limits limits = options.over(readLimits(runner.workspace(), run.name));
-  if (default_pace) limits.greed = Greed::kUsual;
+  Limits limits = readLimits(runner.workspace(), run.name);
   if (options != LimitOptions() || default_pace) {
     if (run.kind != kBackupKind && run.kind != kRestoreKind && run.kind != kCopyKind) {
       fail(Fault::kUsage, "only backups, restores and copies have caps, and {} is none of those", run.name);
     }
     if (livesInRepository(run)) refuseIfCopy(session.repository());
     runner.workspace().require_ledger();
-    writeLimits(runner.workspace(), run.name, limits);
+    limits = changeRecord<Limits>(runner.workspace(), limitsKey(run.name), [&](const Limits& found) {
+      Limits changed = options.over(found);
+      if (default_pace) changed.greed = Greed::kUsual;
+      return changed;
+    });
     renewResumePoint(runner.workspace(), run.name);
   }
   const uint64_t operations = limits.operations_per_second;

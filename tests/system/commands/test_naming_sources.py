@@ -156,3 +156,13 @@ def test_an_inner_source_whose_backups_have_stopped_yields_to_the_outer_one(repo
     configure(repo, tmp_path, table("home", home) + table("once", home / "ann"))
     repo("restore", f"latest:{home}/ann", home / "ann", "--overwrite", "always")
     assert (home / "ann/README").read_bytes() == b"june"
+
+
+def test_a_source_takes_the_option_of_backup_that_looks_like_a_rule_of_forget(repo, tmp_path):
+    save(repo, tmp_path / "home", "home")
+    configure(repo, tmp_path, table("home", tmp_path / "home", "keep-lost = 'never'\nkeep-last = 2"))
+    repo("backup", *ONE_JOB)
+    repo("forget")
+    assert counts(repo) == {"home": 2}
+    configure(repo, tmp_path, table("home", tmp_path / "home", "keep-lost = '1d'"))
+    assert "30d or more" in repo("backup", *ONE_JOB, code=2).stderr

@@ -35,6 +35,21 @@ def test_a_user_who_may_not_ask_for_members_or_alarms_can_back_up(owned, etcd, s
     ups = [line for line in sheaf("metrics").stdout.splitlines() if line.startswith("sheaf_up")]
     assert ups and all(line.endswith(" 1") for line in ups)
 
+    # Nor is a moment without a leader then taken for a denial.
+    def fail_next_read(proxy):
+        denies = proxy.spoil_path
+
+        def spoil(method, path):
+            if not path.endswith("kv/range"):
+                return denies(method, path)
+            proxy.spoil_path = denies
+            return http.client.SERVICE_UNAVAILABLE, "etcdserver: no leader"
+        proxy.spoil_path = spoil
+
+    for proxy in proxies:
+        fail_next_read(proxy)
+    sheaf.backup(tmp_path / "tree", *ONE)
+
 
 def test_a_copy_of_more_snapshots_than_fit_into_one_request(owned, needs_etcd, repo, tmp_path):
     etcd = owned(Etcd, options=["--max-request-bytes", 20000])
