@@ -175,24 +175,8 @@ def many(folder: Path) -> None:
         print(f"{' '.join(command)}: {timed(lambda: drill.repo(*command)):.2f} s")
 
 
-def year(folder: Path, nights: int = 365) -> None:
-    """Over 50,000 projects on simfs, and a year of uneven nights that are all kept."""
-    dice = random.Random(1)
-    with Bench(folder, 1).site(110_000, "--directory-files", 2, "--fanout", 240, mds=2) as site:
-        repo = site.repo
-        for days_ago in reversed(range(nights + 1)):
-            simfs("churn", site.source, "--files", 1 + int(dice.lognormvariate(5, 1)), "--seed", days_ago)
-            counts = repo.backup(site.source, *WIDTH, "--projects", "/*/*", "--rescan-every", 0,
-                                 "--time", f"{days_ago}d")["projects"]
-        print(counts)
-        for command in ("stats", "status --check", "report -o -", "metrics", "stats --by project"):
-            print(f"{command}:", *(f"{timed(lambda: repo(*command.split(), code=None)):.2f} s" for _ in range(3)))
-        added = sum(line["bytes_added"] for line in repo.json("snapshots"))
-        print(repo("stats").stdout, f"The nights say that they have added {added / 2**20:.1f} MiB.", sep="")
-
-
 def main() -> None:
-    drills = {drill.__name__: drill for drill in (busy, logged, first, long, lost, many, year)}
+    drills = {drill.__name__: drill for drill in (busy, logged, first, long, lost, many)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("drill", choices=drills)
     drill = drills[parser.parse_args().drill]

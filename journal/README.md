@@ -29,7 +29,7 @@ written. The [manual](../docs/README.md) tells how they stand today, and [some w
 - **Sources:** [source parts](source-parts.md), [runs of entries](runs-of-entries.md), [a heap on huge pages](heap-on-huge-pages.md), [cache misses](cache-misses.md), [posix identity](posix-identity.md), [ids that do not last](ids-that-do-not-last.md), [reading from simfs](reading-from-simfs.md), [proof of a view](proof-of-a-view.md), [the earliest time that can be proved](the-earliest-time-that-can-be-proved.md), [holes need a witness](holes-need-a-witness.md), [mounts over what was saved](mounts-over-what-was-saved.md), [not known is not equal](not-known-is-not-equal.md)
 - **Stores and the format:** [format 2](format-2.md), [path of a byte](path-of-a-byte.md), [large files](large-files.md), [parts side by side](parts-side-by-side.md), [scrypt side by side](scrypt-side-by-side.md), [tape](tape.md), [compression](compression.md), [no deduplication](no-deduplication.md), [content hash](content-hash.md), [directory store](directory-store.md), [directory ledger](directory-ledger.md), [ledger not in s3](ledger-not-in-s3.md), [the store chooses a manifest](the-store-chooses-a-manifest.md), [http client](http-client.md), [absence is an answer](absence-is-an-answer.md), [short listings](short-listings.md), [lost store member](lost-store-member.md), [sparing a slow store](sparing-a-slow-store.md), [init without conditional writes](init-without-conditional-writes.md), [a command says what it expects](a-command-says-what-it-expects.md), [kinds of stored object](kinds-of-stored-object.md), [late requests](late-requests.md)
 - **Restoring:** [restore order](restore-order.md), [veiled trees](veiled-trees.md), [restore rules](restore-rules.md), [restore verdicts](restore-verdicts.md), [restore in order](restore-in-order.md), [restore on lustre](restore-on-lustre.md), [restore among live files](restore-among-live-files.md), [late walkers](late-walkers.md), [overwrite covers originals](overwrite-covers-originals.md), [what a resumed restore trusts](what-a-resumed-restore-trusts.md), [the record leaves last](the-record-leaves-last.md), [the census](the-census.md), [removing extras](removing-extras.md), [veil on parallel filesystems](veil-on-parallel-filesystems.md), [huge directories in a restore](huge-directories-in-a-restore.md)
-- **Browsing and commands:** [browsing](browsing.md), [dump and mount](dump-and-mount.md), [reading large files back](reading-large-files-back.md), [shared mount access](shared-mount-access.md), [a shared mount asks the newest](a-shared-mount-asks-the-newest.md), [answers about directories and sources](answers-about-directories-and-sources.md), [patterns without effect](patterns-without-effect.md), [predicting the stored size](forecast.md), [the start of a night](the-start-of-a-night.md), [counting space](counting-space.md), [one morning command](one-morning-command.md), [a month by the manual](a-month-by-the-manual.md)
+- **Browsing and commands:** [browsing](browsing.md), [dump and mount](dump-and-mount.md), [reading large files back](reading-large-files-back.md), [shared mount access](shared-mount-access.md), [a shared mount asks the newest](a-shared-mount-asks-the-newest.md), [answers about directories and sources](answers-about-directories-and-sources.md), [patterns without effect](patterns-without-effect.md), [predicting the stored size](forecast.md), [the start of a night](the-start-of-a-night.md), [counting space](counting-space.md), [one morning command](one-morning-command.md), [a month by the manual](a-month-by-the-manual.md), [features taken out](features-taken-out.md)
 - **Upkeep:** [prune](prune.md), [check in one pass](check-in-one-pass.md), [the pack table](pack-table.md), [graveyards](graveyards.md), [filtered catalogs](filtered-catalogs.md), [erasing beside other runs](erasing-beside-other-runs.md), [copy](copy.md), [a copy distrusts its origin](a-copy-distrusts-its-origin.md), [the vault](vault.md), [locks](lock.md), [a repository for each source](a-repository-for-each-source.md), [copy makes no repository](copy-makes-no-repository.md), [blind places](blind-places.md), [damaged stretches](damaged-stretches.md), [code for old programs](code-for-old-programs.md)
 - **Measurements:** [costs by stage](costs-by-stage.md), [baseline](baseline.md), [figures of 0.2.0](figures-of-0.2.0.md), [figures before 0.5.0](figures-before-0.5.0.md), [of 0.5.0](figures-of-0.5.0.md), [of 0.7.0](figures-of-0.7.0.md), [walk cost](walk-cost.md), [churn cost](churn-cost.md), [restore speed](restore-speed.md), [cost of the fixes](cost-of-the-fixes.md), [scale](scale.md), [the full-size runs](full-size.md), [a week at full size](a-week-at-full-size.md), [peers](peers.md)
 - **Testing:** [simfs state](simfs-state.md), [simfs cost](simfs-cost.md), [judging a run](judging-a-run.md), [testing mounts](testing-mounts.md), [fault check](fault-check.md), [seasons](seasons.md), [storms](storms.md), [the record for 0.7.0](the-record-for-0.7.0.md), [eased checks](eased-checks.md), [promises settled](promises-settled.md), [quicker tests](quicker-tests.md), [a clock for system tests](a-clock-for-system-tests.md), [judging closed entries](judging-closed-entries.md), [the manual against itself](the-manual-against-itself.md), [seeded readers of a shared mount](seeded-readers-of-a-shared-mount.md)

@@ -20,16 +20,6 @@ groups:
         expr: sheaf_projects_vanished > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} projects of {{ $labels.source }} have vanished: see sheaf projects"}
-      - alert: SheafMassChange
-        expr: sheaf_projects_mass_changed > 0
-        labels: {severity: critical}
-        annotations: {summary: "{{ $value }} projects of {{ $labels.source }} lost or rewrote over half of their files: see sheaf projects"}
-      - alert: SheafStoreNearlyFull
-        expr: >
-          sheaf_store_days_left < 14
-          or sheaf_store_free_bytes < 0.05 * (sheaf_store_free_bytes + sheaf_store_bytes)
-        labels: {severity: warning}
-        annotations: {summary: "The store has under 5% or 14 days of room left: see sheaf stats"}
       - alert: SheafCannotRead
         expr: >
           sheaf_up == 0 or absent(sheaf_up)
@@ -38,7 +28,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Sheaf's metrics are missing, or it cannot read its {{ $labels.part }}"}
       - alert: SheafNoSnapshotAtAll
-        expr: sheaf_up{part="store"} == 1 unless ignoring(part, source) (sheaf_snapshots or sheaf_retired_snapshots)
+        expr: sheaf_up{part="store"} == 1 unless ignoring(part, source) sheaf_snapshots
         for: 36h
         labels: {severity: critical}
         annotations: {summary: "Nothing has ever been saved in this repository, or copied to it"}

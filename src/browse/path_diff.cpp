@@ -6,17 +6,11 @@ namespace sheaf {
 namespace {
 
 // Visits each entry of `own`, with the one of its type that `other` has at that path.
-void walkBeside(const Subtree& own_tree, const Subtree& other_tree,
+void walkBeside(SnapshotReader& own, SnapshotReader& other,
                 const std::function<void(const Bytes&, const SnapshotEntry&, const SnapshotEntry*)>& visit) {
-  const auto& [own, top] = own_tree;
-  const auto& [other, other_top] = other_tree;
-  if (!top.id) return;
-  const bool has_top = other_top.id && other_top.record.attributes.type == top.record.attributes.type;
-  visit({}, top, has_top ? &other_top : nullptr);
-  if (!top.isDirectory()) return;
   // The directories that the walk is in, each with the other's.
-  std::vector<std::pair<ObjectId, ObjectId>> way{{top.id, has_top ? other_top.id : ObjectId{}}};
-  walkTree(own, top.id, {}, {}, [&](const Bytes& path, const SnapshotEntry& entry) {
+  std::vector<std::pair<ObjectId, ObjectId>> way{{own.root(), other.root()}};
+  walkTree(own, own.root(), {}, {}, [&](const Bytes& path, const SnapshotEntry& entry) {
     while (way.back().first != entry.place.parent) way.pop_back();
     const ObjectId parent = way.back().second;
     const std::optional<NameRow> row = parent ? other.lookUp(parent, entry.place.name) : std::nullopt;
@@ -31,16 +25,18 @@ void walkBeside(const Subtree& own_tree, const Subtree& other_tree,
 
 }  // namespace
 
-void diffByPaths(const Subtree& before, const Subtree& after, ContentReader& contents,
+void diffByPaths(SnapshotReader& before, SnapshotReader& after, ContentReader& contents,
                  const std::function<void(const Difference&)>& report) {
   const auto compare = [&](const Bytes& path, const SnapshotEntry& was, const SnapshotEntry* is) {
-    std::optional<Difference> found = is == nullptr ? Difference{Difference::kRemoved, was.record.attributes.type}
-                                                    : compareSaved(contents, {before.snapshot, was.id, was.record},
-                                                                   {after.snapshot, is->id, is->record});
+    std::optional<Difference> found =
+        is == nullptr ? Difference{Difference::kRemoved, was.record.attributes.type}
+                      : compareSaved(contents, {before, was.id, was.record}, {after, is->id, is->record});
     if (!found) return;
     found->path = path;
     report(*found);
   };
+  const SnapshotEntry root = after.resolve("");
+  compare({}, before.resolve(""), &root);
   walkBeside(before, after, compare);
   walkBeside(after, before, [&](const Bytes& path, const SnapshotEntry& is, const SnapshotEntry* was) {
     if (was == nullptr) report({Difference::kAdded, is.record.attributes.type, path});

@@ -26,8 +26,6 @@ ProjectRow rowOfWhole(const Snapshot& snapshot) {
   return row;
 }
 
-}  // namespace
-
 std::optional<Project> storedProjectAt(SnapshotReader& snapshot, ByteView path) {
   Bytes key;
   for (const ByteView name : splitPath(path)) {
@@ -37,6 +35,8 @@ std::optional<Project> storedProjectAt(SnapshotReader& snapshot, ByteView path) 
   }
   return std::nullopt;
 }
+
+}  // namespace
 
 void judgeEmpty(SnapshotReader& snapshot, std::span<Project> projects) {
   std::vector<Project> empty;
@@ -191,19 +191,8 @@ void sortWorstFirst(std::vector<Project>& projects, Time due) {
 ProjectCounts countProjects(const std::vector<Project>& projects, const std::vector<Vanished>& vanished, Time due) {
   ProjectCounts counts;
   for (const Vanished& each : vanished) counts.vanished += each.night.projects;
-  for (const auto& [path, row] : projects) {
-    counts.add(path, stateOf(row, due));
-    counts.mass_changed += !row.mass_changes.empty();
-  }
+  for (const auto& [path, row] : projects) counts.add(path, stateOf(row, due));
   return counts;
-}
-
-const MassChange* lastNightsMassChange(const ProjectRow& row, const SnapshotInfo& newest) {
-  constexpr int64_t kDaySeconds = int64_t{24} * 3600;
-  const auto first = std::ranges::find_if(row.mass_changes, [&](const MassChange& change) {
-    return change.snapshot == newest.id || change.noticed.seconds > wallClock().seconds - kDaySeconds;
-  });
-  return first == row.mass_changes.end() ? nullptr : &*first;
 }
 
 }  // namespace sheaf

@@ -53,8 +53,6 @@ std::vector<Vanished> vanishedSince(Repository& repository, const SnapshotInfo& 
 
 // The project that the path is, or lies in. A directory above the projects lies in none.
 std::optional<Project> projectAt(SnapshotReader& snapshot, ByteView path);
-// The same for its path and its id alone.
-std::optional<Project> storedProjectAt(SnapshotReader& snapshot, ByteView path);
 
 // Whether doubts about the whole tree do not concern that path, since it lies in a proved project.
 bool isProvedAt(SnapshotReader& snapshot, ByteView path);
@@ -65,7 +63,5 @@ const Project& projectNamed(const std::vector<Project>& projects, ByteView name)
 // The worst state first, and within one the longest unsaved.
 void sortWorstFirst(std::vector<Project>& projects, Time due);
 ProjectCounts countProjects(const std::vector<Project>& projects, const std::vector<Vanished>& vanished, Time due);
-// The first that the last 24 hours have found, or else the source's newest snapshot, whose row this is. May be null.
-const MassChange* lastNightsMassChange(const ProjectRow& row, const SnapshotInfo& newest);
 
 }  // namespace sheaf

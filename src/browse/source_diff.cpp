@@ -74,13 +74,13 @@ bool isChange(const Difference& difference) {
 
 class SourceDiffWorker final : public Worker {
  public:
-  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source,
-                   const SourceDiffParameters& parameters, ObjectId top, SegmentCache& scratch, Table linked)
+  SourceDiffWorker(SnapshotReader& snapshot, ContentReader& contents, Source& source, bool read_data,
+                   std::vector<Bytes> tags, SegmentCache& scratch, Table linked)
       : snapshot_(snapshot),
         contents_(contents),
         source_(source),
-        parameters_(parameters),
-        top_(top),
+        read_data_(read_data),
+        tags_(std::move(tags)),
         linked_(scratch, std::move(linked)) {}
 
   size_t width() const override { return kWidth; }
@@ -191,10 +191,10 @@ class SourceDiffWorker final : public Worker {
     if (live.attributes.type == FileType::kDirectory) return spawnDirectory(pair, step);
     if (likeness == Likeness::kDifferent || live.attributes.size == 0) return;
     // In a copy every file is another object, and only --read-data reads them all.
-    const bool is_source = source_.info().root.id == top_;
-    if (readable && (parameters_.read_data || (likeness == Likeness::kUnknown && (one_object || is_source)))) {
+    const bool is_source = source_.info().root.id == snapshot_.root();
+    if (readable && (read_data_ || (likeness == Likeness::kUnknown && (one_object || is_source)))) {
       step.spawn(makeTask(TaskKind::kBytes, pair, live.attributes.size > kMiB ? kBytesWeight : 1));
-    } else if (parameters_.read_data || likeness == Likeness::kUnknown) {
+    } else if (read_data_ || likeness == Likeness::kUnknown) {
       step.count(kUnreadCounter);
     }
   }
@@ -211,7 +211,7 @@ class SourceDiffWorker final : public Worker {
       if (!task.first.starts_with(key.substr(0, kSideAndIdBytes))) task.first = key;
       if (!task.first.starts_with(key.substr(0, kSideAndIdBytes + kIdBytes))) {
         const Place place = parseNameKey(key.substr(kSideAndIdBytes + kIdBytes));
-        const Bytes path = normalPath(snapshot_.pathOf(place).substr(parameters_.top.size()));
+        const Bytes path = joinPath(snapshot_.pathOf(place.parent), place.name);
         const Difference link{Difference::kAttributes, decode<FileType>(cursor.row()->value), path, {}, {"link"}};
         // A row of this stage would replace the one that the path may have already.
         step.put(kFound, keyOf(link.path) + Bytes{'\0', Difference::kKinds + 1}, encode(std::pair(false, link)));
@@ -245,7 +245,7 @@ class SourceDiffWorker final : public Worker {
 
   bool hasLostTag(ObjectId saved, Directory& live) {
     bool had_one = false;
-    for (const Bytes& name : parameters_.tags) {
+    for (const Bytes& name : tags_) {
       if (!snapshot_.lookUp(saved, name)) continue;
       had_one = true;
       Handle handle;
@@ -295,8 +295,8 @@ class SourceDiffWorker final : public Worker {
   SnapshotReader& snapshot_;
   ContentReader& contents_;
   Source& source_;
-  const SourceDiffParameters& parameters_;
-  ObjectId top_;
+  bool read_data_;
+  std::vector<Bytes> tags_;
   TableReader linked_;
 };
 
@@ -309,7 +309,8 @@ class SourceDiffProgram final : public Program {
         contents_(repository.store(), repository.sealer()),
         snapshot_(catalog_, repository.load(parameters.snapshot)),
         source_(std::move(source)),
-        parameters_(parameters) {
+        read_data_(parameters.read_data),
+        tags_(parameters.tags) {
     contents_.on_damage = std::move(on_damage);
   }
 
@@ -319,7 +320,7 @@ class SourceDiffProgram final : public Program {
   void advance(Stage& stage) override {
     if (stage.state.empty()) {
       stage.name = stage.state = "comparing";
-      stage.tasks = {makeTask(TaskKind::kRoot, Pair{{}, top(), source_->info().root})};
+      stage.tasks = {makeTask(TaskKind::kRoot, Pair{{}, snapshot_.root(), source_->info().root})};
       return;
     }
     stage.name = "sorting";
@@ -334,19 +335,18 @@ class SourceDiffProgram final : public Program {
   }
 
   std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& /*sink*/) override {
-    return std::make_unique<SourceDiffWorker>(snapshot_, contents_, *source_, parameters_, top(), scratch_,
+    return std::make_unique<SourceDiffWorker>(snapshot_, contents_, *source_, read_data_, tags_, scratch_,
                                               tableOf(stage.tables, kLinked));
   }
 
  private:
-  ObjectId top() { return parameters_.top.empty() ? snapshot_.root() : snapshot_.resolve(parameters_.top).id; }
-
   SegmentCache& scratch_;
   SegmentCache catalog_;
   ContentReader contents_;
   SnapshotReader snapshot_;
   std::unique_ptr<Source> source_;
-  SourceDiffParameters parameters_;
+  bool read_data_;
+  std::vector<Bytes> tags_;
 };
 
 }  // namespace

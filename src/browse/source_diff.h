@@ -20,7 +20,6 @@ struct SourceDiffParameters {
   bool read_data = false;   // also of files whose size, time and version agree
   Bytes vantage;            // what the opening command saw (runner/vantage.h)
   std::vector<Bytes> tags;  // the names of the files for which the backup left a directory's others out
-  Bytes top;                // the saved directory that is compared with the source's root
 };
 
 std::unique_ptr<Program> makeSourceDiffProgram(Repository& repository, const SourceDiffParameters& parameters,

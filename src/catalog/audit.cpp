@@ -109,7 +109,7 @@ bool hasNote(TableReader& notes, ObjectId id, Excuse excuse) {
 }
 
 AuditedObject audited(const ObjectRows& object) {
-  return {object.id, object.record, {object.parents.data(), object.parents.size()}, object.digest};
+  return {object.id, object.record, {object.parents.data(), object.parents.size()}};
 }
 
 }  // namespace

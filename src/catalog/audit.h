@@ -16,7 +16,6 @@ struct AuditedObject {
   ObjectId id;
   const std::optional<ObjectRecord>& record;
   std::span<const ObjectId> parents;  // of each of its names, in the order of its backlinks
-  std::optional<uint64_t> digest;     // as in ObjectRows
 };
 
 struct AuditHooks {

@@ -116,7 +116,6 @@ Exit runInEach(Session& whole, CommandLine& typed, const std::vector<Configurati
     std::vector<const ConfiguredSource*> sources;
     sources.reserve(whole.configuration.sources.size());
     for (const ConfiguredSource& source : whole.configuration.sources) sources.push_back(&source);
-    dropRetired(sources);
     return backUpEach(whole, typed, sources, /*share_repository=*/false);
   }
   Exit worst = Exit::kComplete;

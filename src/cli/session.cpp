@@ -206,7 +206,6 @@ ExpectedSources Session::expectedSources() const {
   // It may be given a name on the command line.
   if (const std::string only = configuredSourceName(); !only.empty())
     sources[only] = configured_name.empty() ? resolvedLocation(configured_source) : "";
-  for (const std::string& name : retired_sources) sources.erase(name);
   return sources;
 }
 

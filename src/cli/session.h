@@ -32,8 +32,8 @@ class Session : public Caller {
   // The configuration's source, whatever the command: the one that it is run for, or its only one.
   std::string configured_source;
   std::string configured_name;
-  std::map<std::string, std::string> configured_paths;  // of its [[source]] tables, by their names
-  std::set<std::string> retired_sources;                // of those
+  size_t configured_sources = 0;                        // its [[source]] tables
+  std::map<std::string, std::string> configured_paths;  // of those, by their names
   // `forget` is run for each source of the configuration, and then once more for what concerns them all.
   enum class Slot : uint8_t { kOnly, kOneOfSeveral, kAfterAll } slot = Slot::kOnly;
   // The names of all heads, once one of the slots has passed beginDeleting().
@@ -83,7 +83,7 @@ class Session : public Caller {
   std::string configurationPlace() const;
   // The name under which `backup` saves the configuration's source; empty without one.
   std::string configuredSourceName() const;
-  // All of its sources that are not retired.
+  // All of its sources.
   ExpectedSources expectedSources() const;
   // The patterns in it. It is read once for all sources, since it may be a pipe.
   const std::vector<std::string>& excludeFile(const std::string& path);

@@ -18,18 +18,6 @@ struct tagged::Schema<Vanishing> {
 };
 
 template <>
-struct tagged::Schema<MassChange> {
-  static void fields(const auto& visit) {
-    visit(optional(1), &MassChange::noticed);
-    visit(optional(2), &MassChange::snapshot);
-    visit(optional(3), &MassChange::before);
-    visit(optional(4), &MassChange::files);
-    visit(optional(5), &MassChange::changed);
-    visit(optional(6), &MassChange::removed);
-  }
-};
-
-template <>
 struct tagged::Schema<ProjectRow> {
   static void fields(const auto& visit) {
     visit(required(1), &ProjectRow::id);
@@ -50,9 +38,6 @@ struct tagged::Schema<ProjectRow> {
     visit(optional(16), &ProjectRow::vanishings);
     visit(optional(17), &ProjectRow::skipped);
     visit(optional(18), &ProjectRow::mounts);
-    visit(optional(19), &ProjectRow::changed);
-    visit(optional(20), &ProjectRow::removed);
-    visit(optional(21), &ProjectRow::mass_changes);
   }
 };
 

@@ -23,20 +23,6 @@ struct Vanishing {
   bool operator==(const Vanishing&) const = default;
 };
 
-// A night that found over half of a project's files rewritten or gone, as after ransomware.
-struct MassChange {
-  static constexpr uint64_t kLeastFiles = 100;
-
-  Time noticed;
-  std::string snapshot;  // that night's id
-  std::string before;    // that of the snapshot which it built on
-  uint64_t files = 0;    // in that one
-  uint64_t changed = 0;  // as in ProjectRow
-  uint64_t removed = 0;
-
-  bool operator==(const MassChange&) const = default;
-};
-
 struct ProjectRow {
   ObjectId id;  // of its top directory, by which the next night knows it
   // Below that, as in SnapshotInfo. A file with several links has its bytes under one of them.
@@ -65,11 +51,6 @@ struct ProjectRow {
   std::vector<Vanishing> vanishings;
   uint64_t skipped = 0;  // files that three nights in a row have skipped, though nothing was broken
   uint64_t mounts = 0;   // that are not crossed: its top, or for the rest those below which projects may lie
-  // Of the files that it had in the night's base: those with other contents now, and those that are gone. A file that
-  // another has replaced is gone. Those that have come from another project make up for as many.
-  uint64_t changed = 0;
-  uint64_t removed = 0;
-  std::vector<MassChange> mass_changes;  // of the week up to this night, in their order
 
   // Readers derive these from the rest of the snapshot (browse/projects.h).
   bool is_only_in_lost = false;   // it has no file, but `~lost` has some that may only have moved within it
@@ -93,14 +74,13 @@ const char* projectStateName(ProjectState state);
 
 struct ProjectCounts {
   std::vector<uint64_t> by_state = std::vector<uint64_t>(kProjectStates);
-  uint64_t vanished = 0;      // lately; they have no rows
-  uint64_t mass_changed = 0;  // lately, whatever their states
+  uint64_t vanished = 0;  // lately; they have no rows
 
   // The row for the rest counts only while it is not safe.
   void add(ByteView path, ProjectState state);
   uint64_t of(ProjectState state) const { return by_state.at(static_cast<size_t>(state)); }
   uint64_t safe() const { return of(ProjectState::kSaved) + of(ProjectState::kProved); }
-  uint64_t needAttention() const { return unsafe() + vanished + mass_changed; }
+  uint64_t needAttention() const { return unsafe() + vanished; }
   uint64_t unsafe() const { return of(ProjectState::kUnsaved) + of(ProjectState::kLate) + of(ProjectState::kInPart); }
 };
 

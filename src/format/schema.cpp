@@ -116,20 +116,6 @@ struct Schema<Lineage> {
 };
 
 template <>
-struct Schema<NightRecord> {
-  static void fields(const auto& visit) {
-    visit(optional(1), &NightRecord::sequence);
-    visit(optional(2), &NightRecord::time);
-    visit(optional(3), &NightRecord::seconds);
-    visit(optional(4), &NightRecord::verdict);
-    visit(optional(5), &NightRecord::bytes);
-    visit(optional(6), &NightRecord::bytes_added);
-    visit(optional(7), &NightRecord::changed);
-    visit(optional(8), &NightRecord::removed);
-  }
-};
-
-template <>
 struct Schema<RunFacts> {
   static void fields(const auto& visit) {
     visit(optional(1), &RunFacts::trust);
@@ -158,7 +144,6 @@ struct Schema<RunFacts> {
     visit(optional(26), &RunFacts::doubts);
     visit(required(27), &RunFacts::is_filtered);
     visit(optional(28), &RunFacts::lineage);
-    visit(optional(29), &RunFacts::nights);
   }
 };
 
@@ -263,18 +248,6 @@ struct Schema<DrillRecord> {
     visit(optional(3), &DrillRecord::pieces);
     visit(optional(4), &DrillRecord::pieces_compared);
     visit(optional(5), &DrillRecord::failures);
-  }
-};
-
-template <>
-struct Schema<PruneRecord> {
-  static void fields(const auto& visit) {
-    visit(optional(1), &PruneRecord::ended);
-    visit(optional(2), &PruneRecord::objects);
-    visit(optional(3), &PruneRecord::stored_bytes);
-    visit(optional(4), &PruneRecord::unused_bytes);
-    visit(optional(5), &PruneRecord::sequences);
-    visit(optional(6), &PruneRecord::freed);
   }
 };
 
@@ -429,9 +402,6 @@ void TableRoot::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void DrillRecord::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void DrillRecord::decodeFrom(Decoder& in) { tagged::get(in, *this); }
-
-void PruneRecord::encodeTo(Encoder& out) const { tagged::put(out, *this); }
-void PruneRecord::decodeFrom(Decoder& in) { tagged::get(in, *this); }
 
 void Hold::encodeTo(Encoder& out) const { tagged::put(out, *this); }
 void Hold::decodeFrom(Decoder& in) { tagged::get(in, *this); }

@@ -123,27 +123,6 @@ struct Lineage {
   bool operator==(const Lineage&) const = default;
 };
 
-// What is left of a night once its snapshot is forgotten, for trends.
-struct NightRecord {
-  uint64_t sequence = 0;
-  Time time;
-  int64_t seconds = 0;
-  Verdict verdict = Verdict::kComplete;
-  uint64_t bytes = 0;
-  uint64_t bytes_added = 0;
-  // The sums of those of its projects (format/projects.h).
-  uint64_t changed = 0;
-  uint64_t removed = 0;
-
-  bool operator==(const NightRecord&) const = default;
-};
-constexpr size_t kRecordedNights = 30;
-
-inline NightRecord nightOf(const SnapshotInfo& info) {
-  const int64_t seconds = std::max<int64_t>(info.finished.seconds - info.started.seconds, 0);
-  return {info.sequence, info.nightTime(), seconds, info.verdict, info.bytes, info.bytes_added.value_or(0)};
-}
-
 // How a snapshot was made. One of format 1 has none of this.
 struct RunFacts {
   Trust trust;
@@ -164,7 +143,6 @@ struct RunFacts {
   bool rescan_is_late = false;  // the rolling one, by more than its period
   bool is_filtered = false;     // it no longer has all that its run saved
   Lineage lineage;
-  std::vector<NightRecord> nights;  // the source's last ones, up to this
 
   // Releases 0.3.0 and 0.4.0 kept this part of the handover here (backup/run/handover.h). It is only read.
   std::string list_token;

@@ -68,18 +68,4 @@ struct DrillRecord {
   void decodeFrom(Decoder& in);
 };
 
-// What the last prune left in the store.
-struct PruneRecord {
-  Time ended;
-  uint64_t objects = 0;       // that it listed
-  uint64_t stored_bytes = 0;  // without the bundles of open runs
-  uint64_t unused_bytes = 0;
-  std::map<std::string, uint64_t> sequences;     // by source: that of the newest snapshot which it saw
-  std::vector<std::pair<Time, uint64_t>> freed;  // the bytes of each of the last month's prunes, in their order
-
-  bool operator==(const PruneRecord&) const = default;
-  void encodeTo(Encoder& out) const;
-  void decodeFrom(Decoder& in);
-};
-
 }  // namespace sheaf

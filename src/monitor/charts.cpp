@@ -123,39 +123,4 @@ std::string timelineChart(const History& history) {
   return axis.frame("Timeline of jobs", body, bottom);
 }
 
-std::string barChart(std::string_view title, const std::vector<Bar>& bars, size_t places,
-                     std::string (*label)(uint64_t)) {
-  constexpr double kAxis = 80;
-  constexpr double kRight = 460;
-  constexpr double kHeight = 80;
-  constexpr double kBottom = 108;
-  constexpr double kNameWidth = 75;
-  uint64_t peak = 1;
-  for (const Bar& bar : bars) peak = std::max(peak, bar.value);
-  std::string body = fmt::format(R"(<text class="title" x="{}" y="16">{}</text>)", kAxis, escapeMarkup(title));
-  for (const uint64_t value : {uint64_t{0}, peak}) {
-    const double y = value == 0 ? kBottom : kBottom - kHeight;
-    body += fmt::format(R"(<path class="grid" d="M{} {}H{}"/><text x="{}" y="{}" text-anchor="end">{}</text>)", kAxis,
-                        y, kRight, kAxis - 6, y + 4, label(value));
-  }
-  const double step = (kRight - kAxis) / static_cast<double>(places);
-  double x = kAxis;
-  for (const Bar& bar : bars) {
-    const double height =
-        bar.value == 0 ? 0 : std::max(kHeight * static_cast<double>(bar.value) / static_cast<double>(peak), 1.0);
-    body += fmt::format(
-        R"(<rect class="{}" x="{:.1f}" y="{:.1f}" width="{:.1f}" height="{:.1f}"><title>{}: {}</title></rect>)",
-        bar.kind, x, kBottom - height, step * 0.8, height, escapeMarkup(bar.name), label(bar.value));
-    x += step;
-  }
-  const auto name = [&](const Bar& bar, double at, const char* anchor) {
-    body += fmt::format(R"(<text x="{:.0f}" y="{}" text-anchor="{}">{}</text>)", at, kBottom + 15, anchor,
-                        escapeMarkup(bar.name));
-  };
-  if (!bars.empty()) name(bars.front(), kAxis, "start");
-  if (x - kAxis > 2 * kNameWidth) name(bars.back(), x, "end");
-  return fmt::format(R"(<svg role="img" aria-label="{}" viewBox="0 0 {} {}">{}</svg>)", escapeMarkup(title), kRight + 4,
-                     kBottom + 22, body);
-}
-
 }  // namespace sheaf

@@ -11,13 +11,11 @@
 #include "browse/projects.h"
 #include "engine/survey.h"
 #include "monitor/pending.h"
-#include "monitor/space.h"
 #include "repository/config.h"
 #include "store/versions.h"
 #include "upkeep/check/notes.h"
 #include "upkeep/copy/alarm.h"
 #include "upkeep/lock/inventories.h"
-#include "upkeep/scratch.h"
 
 namespace sheaf {
 namespace {
@@ -81,20 +79,6 @@ void describeSource(Gauges& gauges, const std::string& name, const std::vector<S
              wallClock().seconds - complete->time().seconds);
 }
 
-// Without extracts, which are as old as their class wants. A retired source has one gauge, which no alert heeds.
-std::map<std::string, std::vector<SnapshotInfo>> bySource(Gauges& gauges, const std::vector<SnapshotInfo>& kept,
-                                                          const std::set<std::string>& retired) {
-  std::map<std::string, std::vector<SnapshotInfo>> sources;
-  for (const SnapshotInfo& info : kept) {
-    if (info.extract_of.empty()) sources[info.source].push_back(info);
-  }
-  for (const std::string& name : retired) {
-    gauges.set("retired_snapshots", "Those kept of a retired source", {{"source", name}}, sources[name].size());
-    sources.erase(name);
-  }
-  return sources;
-}
-
 void describePending(Gauges& gauges, Repository& repository, const SnapshotInfo& last) {
   const Labels source{{"source", last.source}};
   gauges.set("pending_entries", "What the newest snapshot's run did not get to", source, last.pending);
@@ -127,9 +111,6 @@ void describeProjects(Gauges& gauges, Repository& repository, const SnapshotInfo
   const Time due = usualDueTime();
   const ProjectCounts counts = countProjects(projects, vanishedSince(repository, last, projects, due), due);
   gauges.set("projects_vanished", "That a backup of the last 36 hours has no longer found", source, counts.vanished);
-  const auto hasMassChange = [&](const Project& each) { return lastNightsMassChange(each.row, last) != nullptr; };
-  gauges.set("projects_mass_changed", "That lost or rewrote over half of their files in the last night", source,
-             std::ranges::count_if(projects, hasMassChange));
   for (size_t state = 0; state < kProjectStates; ++state) {
     gauges.set("projects", "In each state; a project is late after 36 hours",
                {source.front(), {"state", projectStateName(static_cast<ProjectState>(state))}},
@@ -142,13 +123,6 @@ void describeProjects(Gauges& gauges, Repository& repository, const SnapshotInfo
     gauges.set("project_saved_timestamp_seconds", "Of the few that were saved longest ago; 0 for never",
                {source.front(), {"project", absl::CHexEscape('/' + path)}}, row.saved.value_or(Time{}).seconds);
   }
-}
-
-void describeSpace(Gauges& gauges, const Space& space) {
-  if (space.stored) gauges.set("store_bytes", "The size of all objects", {}, *space.stored);
-  if (space.prune) gauges.set("store_unused_bytes", "What the last prune left unused", {}, space.prune->unused_bytes);
-  if (space.free) gauges.set("store_free_bytes", "On its disk, or of its capacity", {}, *space.free);
-  if (const auto days = space.daysLeft()) gauges.set("store_days_left", "Until it is full, if it grows", {}, *days);
 }
 
 void describeAlarms(Gauges& gauges, const std::vector<SnapshotInfo>& heads, const std::vector<Hold>& alarms) {
@@ -205,12 +179,6 @@ void describeLogs(Gauges& gauges, const std::string& source, const std::vector<L
   }
 }
 
-void describeLogsOfRun(Gauges& gauges, Workspace workspace, const std::string& source, const Run& run) {
-  const Bytes state = loadStage(workspace, run).state;
-  const auto parameters = decode<BackupParameters>(withParameters(workspace, run).parameters);
-  if (!state.empty()) describeLogs(gauges, source, logLag(parameters, state));
-}
-
 // Returns the open backups.
 std::vector<Run> describeRuns(Gauges& gauges, Workspace workspace) {
   std::vector<Run> backups;
@@ -233,7 +201,6 @@ std::vector<Run> describeRuns(Gauges& gauges, Workspace workspace) {
 }  // namespace
 
 std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open, const ExpectedSources& expected,
-                                  const std::set<std::string>& retired,
                                   const std::function<void(std::string_view)>& warn) {
   Gauges gauges;
   const auto succeeds = [&](const std::function<void()>& collect) {
@@ -265,7 +232,7 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
     repository.requireOwnLedger();
     requireRecordedLedger(repository);
     heads = repository.heads();
-    const Workspace workspace = workspaceOf(repository);
+    const Workspace workspace{repository.store(), repository.ledger(), repository.sealer()};
     open_backups = describeRuns(gauges, workspace);
     for (const SnapshotInfo& head : heads) {
       if (const size_t count = unreleasedViews(workspace, head.source).size())
@@ -282,8 +249,10 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
       fail(Fault::kNotFound, "{} holds the repository no longer", access.location);
     is_vault = config->features.to_write.contains(kVaultSetting);
     const std::vector<Listed> listing = repository.listingUpTo(heads);
-    const std::vector<SnapshotInfo> kept = repository.describe(listing);
-    sources = bySource(gauges, kept, retired);
+    for (const SnapshotInfo& info : repository.describe(listing)) {
+      // An extract is as old as its class wants.
+      if (info.extract_of.empty()) sources[info.source].push_back(info);
+    }
     const std::optional<StoredInventory> inventory = newestStoredInventory(repository.store());
     if (inventory || (is_vault && awaitsLocks(access.location)))
       describeInventory(gauges, inventory.value_or(StoredInventory{}));
@@ -300,7 +269,6 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
       if (const std::optional<DrillRecord> drill = loadDrillRecord(repository, source))
         describeDrill(gauges, source, *drill);
     }
-    describeSpace(gauges, measureSpace(repository, nightsOf(repository, kept)));
   });
   for (const auto& [source, snapshots] : sources) {
     describeSource(gauges, source, snapshots);
@@ -314,7 +282,12 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
   for (const Run& run : open_backups) {
     const std::string source = run.name.substr(run.name.find('-') + 1);
     if (sources.contains(source)) continue;
-    attempt("log", source, [&] { describeLogsOfRun(gauges, workspaceOf(repository), source, run); });
+    attempt("log", source, [&] {
+      Workspace workspace{repository.store(), repository.ledger(), repository.sealer()};
+      const Bytes state = loadStage(workspace, run).state;
+      const auto parameters = decode<BackupParameters>(withParameters(workspace, run).parameters);
+      if (!state.empty()) describeLogs(gauges, source, logLag(parameters, state));
+    });
   }
   return gauges.take();
 }

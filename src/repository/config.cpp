@@ -38,7 +38,6 @@ Config fromJson(const Json& json) {
     const Json& features = json.at("features");
     config.features = {features.at("read"), features.at("write"), features.at("delete")};
   }
-  config.capacity = json.value("capacity", uint64_t{0});
   if (json.at("checksum") != checksumOf(config)) {
     fail(Fault::kDamaged, "the repository's config is damaged: its checksum is wrong");
   }
@@ -50,7 +49,6 @@ Bytes textOf(const Config& config) {
   nlohmann::ordered_json json = {{"format", config.format}, {"id", config.id}, {"encrypted", config.encrypted}};
   if (!config.encrypted) json["secret"] = toHex(config.secret);
   json["features"] = featuresJson(config.features);
-  if (config.capacity > 0) json["capacity"] = config.capacity;
   json["checksum"] = checksumOf(config);
   return json.dump() + "\n";
 }

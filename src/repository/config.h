@@ -13,7 +13,6 @@ struct Config {
   bool encrypted = true;
   Bytes secret;  // the master key, if nothing is encrypted
   Features features;
-  uint64_t capacity = 0;  // the bytes that the store may take, if the user has said so. Only forecasts go by it.
   bool operator==(const Config&) const = default;
 };
 

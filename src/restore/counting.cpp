@@ -73,9 +73,7 @@ class Counter {
     if (!succeeds([&] { opened = openObject(context_.target, directory.target.handle, FileType::kDirectory); })) return;
     for (Name& name : names) succeeds([&] { lookAt(directory, *opened, name); });
     bool is_vouched_for = false;
-    succeeds([&] {
-      is_vouched_for = holdsOwnData(context_, directory.id) || !mayHideMoves(context_, directory.target, *opened);
-    });
+    succeeds([&] { is_vouched_for = !mayHideMoves(directory, *opened); });
     for (Name& name : names) {
       if (!is_vouched_for && !name.entries.empty()) name.entries.front().doubt();
     }
@@ -92,15 +90,12 @@ class Counter {
     const auto& [whole, row] = name.chosen;
     if (status.type != FileType::kDirectory && status.links > 1 && holder->hasLastingId())
       name.entries.push_back(CensusEntry::ofObject(*holder, status));
-    if (context_.parameters.wishes.deletes && status.type == FileType::kDirectory && row.type != FileType::kDirectory)
-      spawnCountOfExtras(directory, {spelled}, step_);
     if (status.type != FileType::kDirectory || row.type != FileType::kDirectory) return;
     if (whole) name.entries.push_back(CensusEntry::ofObject(*holder, status));
     TargetDirectory target =
         withSharedBeginning(directory.target, context_.parameters, name.key).value_or(directory.target);
     target.handle = holder->handle();
     if (holder->liesApartFrom(opened)) {
-      target.on_other_mount = true;
       target.has_ctime = false;
       target.clock_lag.reset();
     }
@@ -110,6 +105,14 @@ class Counter {
       name.entries.push_back(CensusEntry::ofPlace(opened.handle().id, spelled, *holder));
     name.below = {
         row.id, place, target, directory.depth + 1, whole, context_.scope.stateBelow(directory.state, place.name)};
+  }
+
+  // Without a ctime, what is moved into place looks as old as it is. Only its new directory tells.
+  bool mayHideMoves(const DirectoryTask& directory, TargetObject& opened) {
+    if (directory.target.has_ctime || opened.hasLastingId() || opened.isLocal()) return false;
+    const Attributes status = opened.status();
+    return status.ctime.seconds == status.mtime.seconds && !holdsOwnData(context_, directory.id) &&
+           !context_.originals.isQuiet(directory.target, opened);
   }
 
   Context& context_;
@@ -128,7 +131,6 @@ void count(Context& context, std::span<const DirectoryTask> directories, size_t 
   for (; !directories.empty() && !counter.isFull(); directories = directories.subspan(1)) {
     const DirectoryTask& directory = directories.front();
     counter.add(directory, prefixRange(idKey(directory.id)), directory.whole ? names : chosen);
-    if (directory.whole && context.parameters.wishes.deletes) spawnCountOfExtras(directory, {}, step);
   }
   if (!directories.empty()) {
     const CountTask rest{{directories.begin(), directories.end()}, most_within_stage};
@@ -149,13 +151,6 @@ bool wouldCrowdTarget(Context& context, uint32_t bits) {
 }
 
 }  // namespace
-
-// Without a ctime, what is moved into place looks as old as it is. Only its new directory tells.
-bool mayHideMoves(Context& context, const TargetDirectory& directory, TargetObject& opened) {
-  if (directory.has_ctime || opened.hasLastingId() || opened.isLocal()) return false;
-  const Attributes status = opened.status();
-  return status.ctime.seconds == status.mtime.seconds && !context.originals.isQuiet(directory, opened);
-}
 
 void countRoot(Context& context, DirectoryTask root, Step& step) {
   bool is_whole = false;

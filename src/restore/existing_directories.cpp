@@ -53,7 +53,6 @@ class Entrance {
     entered_.handle = directory_.handle();
     entered_.came_later = parent.directory().came_later;
     entered_.has_token = false;
-    entered_.on_other_mount |= parameters_.wishes.deletes && directory_.liesApartFrom(parent.object());
     if (std::optional<Entered> earlier = fromEarlierPass()) return earlier;
     DirectoryFacts facts = learnFacts(task_.target.origin, isSelected(parameters_, task_.whole));
     if (!isOwn(task_.target.origin)) settleWhoseItIs(context_.staging, directory_, found_, facts);

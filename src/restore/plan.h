@@ -38,7 +38,6 @@ enum ScratchTable : TableId {
   kCensus,                          // CensusEntry
   kCensusHasNoRoom,                 // any row says so
   kUnwrittenCensus,                 // as kCensus, if the target has no room for it
-  kEmptied,                         // height, path          -> an extra directory (extras.h)
 };
 
 enum class TaskKind : uint8_t {
@@ -69,17 +68,13 @@ enum class TaskKind : uint8_t {
   kUnveil,  // RangeTask
   kTakeUp,  // KeyRange of kWaiting
   kNothing,
-  kSurvey,         // ListTask
-  kCountRoot,      // DirectoryTask
-  kCount,          // as kMakeDirectories
-  kCountRest,      // CountTask
-  kCountLevel,     // RangeTask
-  kCountNames,     // ListTask
-  kWriteCensus,    // PagesTask
-  kCountExtras,    // ExtrasTask
-  kFindExtras,     // RangeTask
-  kDelete,         // ExtrasTask
-  kDeleteEmptied,  // RangeTask
+  kSurvey,       // ListTask
+  kCountRoot,    // DirectoryTask
+  kCount,        // as kMakeDirectories
+  kCountRest,    // CountTask
+  kCountLevel,   // RangeTask
+  kCountNames,   // ListTask
+  kWriteCensus,  // PagesTask
 };
 
 // Without its record, the same command is a new restore, and would overwrite what users have done since. The root can

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <deque>
 #include <ranges>
 
 #include "browse/difference.h"
@@ -34,53 +33,8 @@ struct Directory {
 struct Finding {
   PlannedAction action;
   std::optional<Directory> below;
-  ObjectId accepted;             // a file of the target that counts as the saved one
-  bool meets_directory = false;  // it is of a file
+  ObjectId accepted;  // a file of the target that counts as the saved one
 };
-
-// Those names of `top`, or else all its extras, as deleting.cpp would take them. Returns whether it would remove all.
-bool previewExtras(Extras& extras, Originals& originals, Target& target, const ExtrasDirectory& top,
-                   std::vector<Bytes> names, const std::function<void(const PlannedAction&)>& visit) {
-  struct Met {
-    ExtrasDirectory directory;
-    size_t parent = 0;
-    bool stays = false;
-  };
-  std::deque<Met> met{{top}};
-  for (size_t i = 0; i < met.size(); ++i, names.clear()) {
-    const ExtrasDirectory& in = met[i].directory;
-    const auto judge = [&](TargetObject& opened, const Bytes& name) {
-      const std::optional<Extra> extra = extras.examine(in, opened, name);
-      if (!extra) return false;
-      const Attributes& status = extra->seen.status;
-      PlannedAction action{PlannedAction::kKeep, extras.pathOf(in, name), status.type, status.size, extra->doubt};
-      const bool goes = action.cause.empty() && isOriginal(originals, in, name, *extra);
-      if (action.cause.empty() && extra->inside && wasInPlace(originals, in, opened, name, *extra)) {
-        met.push_back({*extra->inside, i, !goes});
-        if (goes) return true;
-      } else if (goes && !extra->inside) {
-        action.kind = PlannedAction::kDelete;
-      }
-      if (action.kind == PlannedAction::kKeep && action.cause.empty()) action.cause = kChangedExtra;
-      visit(action);
-      return action.kind == PlannedAction::kDelete;
-    };
-    const auto trouble = catchTrouble({}, [&] {
-      const std::unique_ptr<TargetObject> opened = openObject(target, in.target.handle, FileType::kDirectory);
-      if (names.empty()) names = extras.unknownNames(in, *opened);
-      for (const Bytes& name : names) met[i].stays |= !judge(*opened, name);
-      if (i > 0)
-        opened->list([&](ByteView name) { return !(met[i].stays |= !std::ranges::binary_search(names, name)); });
-    });
-    if (trouble) visit({PlannedAction::kFail, extras.pathOf(in, ""), FileType::kDirectory, 0, trouble->cause});
-    met[i].stays |= trouble.has_value();
-  }
-  for (const Met& each : met | std::views::drop(1) | std::views::reverse) {
-    met[each.parent].stays |= each.stays;
-    if (!each.stays) visit({PlannedAction::kDelete, extras.pathOf(each.directory, ""), FileType::kDirectory});
-  }
-  return !met.front().stays;
-}
 
 class Preview {
  public:
@@ -134,11 +88,10 @@ class Preview {
         std::vector<std::optional<Finding>> findings(page.size());
         parallelFor(page.size(), kAtOnce, [&](size_t i) { findings[i] = examine(directory, page[i], /*whole=*/true); });
         for (size_t i = 0; i < page.size(); ++i) {
-          if (findings[i]) report(directory, page[i], *findings[i]);
+          if (findings[i]) report(*findings[i], page[i].row.id);
           if (findings[i] && findings[i]->below) below.push_back(std::move(*findings[i]->below));
         }
       }
-      showExtras(directory, {});
       std::ranges::move(below | std::views::reverse, std::back_inserter(left));
     }
   }
@@ -152,30 +105,17 @@ class Preview {
     for (size_t i = 0; i < names.size() && directory; ++i) {
       const NameRow row = snapshot_.lookUp(directory->id, names[i]).value();
       const bool whole = i + 1 == names.size();
-      const ListedName listed{Bytes(names[i]), row, encodeRecord(snapshot_.requireRecord(row.id))};
-      std::optional<Finding> finding = examine(*directory, listed, whole);
-      if (finding && (whole || passed_.insert(row.id).second)) report(*directory, listed, *finding);
+      std::optional<Finding> finding =
+          examine(*directory, {Bytes(names[i]), row, encodeRecord(snapshot_.requireRecord(row.id))}, whole);
+      if (finding && (whole || passed_.insert(row.id).second)) report(*finding, row.id);
       directory = finding ? std::move(finding->below) : std::nullopt;
     }
     if (directory) walk(*directory);
   }
 
  private:
-  // With --delete, for those names of it, or else for all. Returns whether all would go.
-  bool showExtras(const Directory& directory, std::vector<Bytes> names) {
-    if (!parameters_.wishes.deletes || !directory.handle) return false;
-    ExtrasDirectory top{directory.judged, directory.id};
-    top.target.handle = *directory.handle;
-    return previewExtras(extras_, *originals_, *target_, top, std::move(names), visit_);
-  }
-
-  void report(const Directory& parent, const ListedName& listed, Finding& finding) {
-    const ObjectId id = listed.row.id;
-    if (finding.meets_directory && showExtras(parent, {listed.name})) {
-      finding.action.kind = PlannedAction::kCreate;
-      finding.action.cause.clear();
-    }
-    // The names of one file must be one file in the target, and no other's.
+  // The names of one file must be one file in the target, and no other's.
+  void report(Finding& finding, ObjectId id) {
     if (finding.accepted && (copies_.emplace(id, finding.accepted).first->second != finding.accepted ||
                              copied_from_.emplace(finding.accepted, id).first->second != id)) {
       const bool replaces = parameters_.overwrite >= Overwrite::kIfChanged;
@@ -233,16 +173,14 @@ class Preview {
         if (finding.below) {
           TargetDirectory& judged = finding.below->judged;
           judged.unseen |= substitute == Substitute::kEarlier && occupant->liesApartFrom(*directory);
-          judged.on_other_mount |= occupant->liesApartFrom(*directory);
           judged.came_later |= parameters_.overwrite != Overwrite::kNever &&
                                originals_->mayHaveCome(asOnSharedWay(in, parameters_, {parent.id, listed.name}),
                                                        *directory, listed.name, *occupant, occupant->status());
         }
       }
       if (occupant && finding.below) judgeDirectory(name, *occupant, saved, parent.origin, whole, finding);
-      if (!occupant || saved.type == FileType::kDirectory) return;
-      judgeFile(name, *occupant, listed.row.id, record, parent.origin, in, finding);
-      finding.meets_directory = occupant->type() == FileType::kDirectory && other.empty();
+      if (occupant && saved.type != FileType::kDirectory)
+        judgeFile(name, *occupant, listed.row.id, record, parent.origin, in, finding);
     });
     const Bytes beside = listed.name + parameters_.wishes.suffix;
     if (finding.action.kind == PlannedAction::kBeside && !parameters_.selective &&
@@ -323,7 +261,6 @@ class Preview {
   ContentReader contents_;
   const RestoreParameters& parameters_;
   Scope scope_;
-  Extras extras_{snapshot_, parameters_};
   Target* target_;
   const std::function<void(const PlannedAction&)>& visit_;
   std::optional<Staging> staging_;

@@ -14,7 +14,6 @@ struct PlannedAction {
     kAttributes,  // of a directory that is there
     kKeep,
     kFail,
-    kDelete,
     kNothing,  // it is there already
     kKinds,
   };

@@ -28,12 +28,11 @@ struct TargetDirectory {
   uint32_t closed_mode = 0;  // what one that is reopened gets back
   std::optional<Time> shared_beginning;  // of another restore that was at work here first
   std::optional<int64_t> clock_lag =
-      0;                        // the seconds that its mount's clock is behind the target's, once that is known
-  restoring::Way way;           // through it; of a root that has yet to be entered, the way to it
-  bool has_ctime = false;       // for the census: its mount has been seen to keep one
-  bool on_other_mount = false;  // than the root
-  bool veils_below = false;     // it is in sight, and its new subdirectories are built in the veil
-  bool is_huge = false;         // see Habits::huge_names; its first few names are handed on before that is known
+      0;                     // the seconds that its mount's clock is behind the target's, once that is known
+  restoring::Way way;        // through it; of a root that has yet to be entered, the way to it
+  bool has_ctime = false;    // for the census: its mount has been seen to keep one
+  bool veils_below = false;  // it is in sight, and its new subdirectories are built in the veil
+  bool is_huge = false;      // see Habits::huge_names; its first few names are handed on before that is known
 };
 
 // An open restore that puts the same snapshot over some of the same places.
@@ -48,15 +47,6 @@ struct SharedRestore {
 struct SnapshotPath {
   SnapshotInfo snapshot;
   Bytes path;
-};
-
-// What RestoreWishes::deletes leaves alone, besides the restore's own excludes.
-struct Sparing {
-  // What backups leave out has no copy, so the rules of the source's newest snapshot count as well as its own.
-  std::vector<std::vector<Bytes>> excludes;
-  std::vector<Bytes> tags;      // a directory with such a name in it is left whole
-  std::vector<Bytes> paths;     // from the target: the repository, the cache and the scratch
-  std::vector<Bytes> projects;  // of an extract: the patterns of its class, outside which nothing goes
 };
 
 struct RestoreParameters {
@@ -92,7 +82,6 @@ struct RestoreParameters {
   restoring::Clocks clocks;                // set by prepareTarget()
   std::optional<SnapshotPath> renamed_to;  // the top's later name, which the target has
   bool in_place_by_another_path = false;   // the target is the top's old place, on another mount of it
-  Sparing sparing;
 };
 
 inline Overwrite ruleIn(const TargetDirectory& directory, const RestoreParameters& parameters) {
@@ -171,7 +160,6 @@ struct RestoreRemark {
   std::vector<Store::Entry> offline;  // it is unread for lack of these bundles
   bool went_missing = false;          // the target has lost its directory, or its temporary file
   bool may_have_come = false;         // with `changed_since`: what has changed is a directory above it
-  bool is_extra = false;              // the snapshot lacks it, and it is not removed
 };
 
 // The counter of such remarks. No rule that the user has given excuses them.
@@ -183,9 +171,6 @@ constexpr std::string_view kOverQuota = "over_quota";
 // The name of the run's counter of that kind. The others are "files", "directories", "bytes", "files_written",
 // "bytes_read" and "placed_anew".
 std::string_view remarkName(RestoreRemark::Kind kind);
-
-// A counter of the names that RestoreWishes::deletes has removed.
-constexpr std::string_view kDeleted = "deleted";
 
 // A counter. Where no task runs twice, it means that another command has removed this attempt's temporary files.
 constexpr std::string_view kSuperseded = "superseded";

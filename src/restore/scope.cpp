@@ -17,7 +17,7 @@ Bytes RestoreWishes::fingerprint() const {
   constexpr size_t kFields = 7;
   return encode(kFields) + encode(top) + encode(only_file) + encode(excludes) + encode(suffix) + encode(users.ids) +
          encode(groups.ids) + encode(order) +
-         (projects.empty() && !with_lost ? "" : encode(projects) + encode(with_lost)) + (deletes ? "deletes" : "");
+         (projects.empty() && !with_lost ? "" : encode(projects) + encode(with_lost));
 }
 
 RestorePlaces findPlaces(SnapshotReader& snapshot, const RestoreWishes& wishes, const std::vector<Bytes>& spared) {

@@ -25,7 +25,6 @@ struct RestoreWishes {
   std::vector<Bytes> order;     // each of these is finished before the next is begun, and then the rest
   std::vector<Bytes> projects;  // the paths of those that were asked for
   bool with_lost = false;       // `~lost` is a part of the tree
-  bool deletes = false;         // what the snapshot lacks is removed (restore/extras.h)
 
   // Part of the restore's name. Receipts are filed under that, so it must stay the same in every release.
   Bytes fingerprint() const;

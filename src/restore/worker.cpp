@@ -74,14 +74,6 @@ class RestoreWorker final : public Worker {
         return countNames(context_, decode<ListTask>(task.state), step);
       case TaskKind::kWriteCensus:
         return writeCensus(context_, decode<PagesTask>(task.state), step);
-      case TaskKind::kCountExtras:
-        return countExtras(context_, decode<ExtrasTask>(task.state), step);
-      case TaskKind::kFindExtras:
-        return findExtras(context_, range(), step);
-      case TaskKind::kDelete:
-        return deleteExtras(context_, decode<ExtrasTask>(task.state), step);
-      case TaskKind::kDeleteEmptied:
-        return deleteEmptied(context_, range(), step);
       case TaskKind::kMakeLevel:
         return makeLevel(context_, range(), step);
       case TaskKind::kMakeDirectories:

@@ -8,7 +8,6 @@
 #include "browse/gaps.h"
 #include "repository/contents.h"
 #include "restore/comparing.h"
-#include "restore/extras.h"
 #include "restore/originals.h"
 #include "restore/plan.h"
 
@@ -59,7 +58,6 @@ struct Context : WorkerSetting {
   Staging staging = stagingOf(target, parameters);
   Originals originals{parameters, staging, unwritten_notes};
   Scope scope{parameters.wishes, parameters.places, parameters.target.layouts, moment.wave};
-  Extras extras{snapshot, parameters};
   std::map<const Step*, std::vector<Store::Entry>> awaited;  // by the tasks that are running
 
   TableReader& table(TableId id) { return readers.try_emplace(id, scratch, tableOf(tables, id)).first->second; }
@@ -218,15 +216,6 @@ void countDirectories(Context& context, const CountTask& task, Step& step);
 void countLevel(Context& context, const RangeTask& task, Step& step);
 void countNames(Context& context, const ListTask& task, Step& step);
 void writeCensus(Context& context, const PagesTask& task, Step& step);
-// Whether something may have been moved into the directory since the beginning, and not show that.
-bool mayHideMoves(Context& context, const TargetDirectory& directory, TargetObject& opened);
-
-// For those names of the directory, or else for all that the snapshot lacks.
-void spawnCountOfExtras(const DirectoryTask& directory, std::vector<Bytes> names, Step& step);
-void countExtras(Context& context, const ExtrasTask& task, Step& step);
-void findExtras(Context& context, const RangeTask& task, Step& step);
-void deleteExtras(Context& context, const ExtrasTask& task, Step& step);
-void deleteEmptied(Context& context, const RangeTask& task, Step& step);
 
 // Whether this command itself changes that saved directory's place, which holds its scratch.
 bool holdsOwnData(const Context& context, ObjectId directory);

@@ -140,16 +140,6 @@ bool isTimeOfDay(const std::string& text) {
   return std::regex_match(text, kForm);
 }
 
-Duration timeUntilNight(const std::string& start_at, const std::string& stop_at, Time present) {
-  constexpr int64_t kDaySeconds = 86400;
-  const auto nextStart = [&](int64_t from) { return from + parseStopTime(start_at, from) / 1s; };
-  // A day may have 23 hours, or 25.
-  int64_t last = nextStart(present.seconds - 2 * kDaySeconds);
-  while (nextStart(last) <= present.seconds) last = nextStart(last);
-  const bool has_ended = isTimeOfDay(stop_at) && last + parseStopTime(stop_at, last) / 1s <= present.seconds;
-  return has_ended ? (nextStart(last) - present.seconds) * 1s : 0s;
-}
-
 Duration timeUntil(const std::string& text) {
   const Duration length = lengthOfNight(text);
   return std::max(Duration(), length - (now().time_since_epoch() - nightStart().steady_ns * 1ns));

@@ -34,7 +34,5 @@ Duration timeUntil(const std::string& text);
 Duration lengthOfNight(const std::string& text);
 // HH:MM, or HH:MM:SS.
 bool isTimeOfDay(const std::string& text);
-// A night lasts from `start_at`, which is a time of day, until `stop_at` if that is one too. Zero during a night.
-Duration timeUntilNight(const std::string& start_at, const std::string& stop_at, Time present);
 
 }  // namespace sheaf

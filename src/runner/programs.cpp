@@ -10,7 +10,6 @@
 #include "upkeep/erase/erase.h"
 #include "upkeep/extract/extract.h"
 #include "upkeep/prune/prune.h"
-#include "upkeep/stats/stats.h"
 #include "upkeep/verify/verify.h"
 
 namespace sheaf {
@@ -42,7 +41,7 @@ constexpr ProgramKind kPrograms[] = {
     {kBackupKind, openBackup},  //
     {kRestoreKind, makeRestore}, {"diff", makeDiff},        {kCheckKind, makeCheck}, {kPruneKind, makePrune},
     {kCopyKind, makeCopy},       {kVerifyKind, makeVerify}, {kEraseKind, makeErase}, {kEraseDryRunKind, makeErase},
-    {kExtractKind, makeExtract}, {kStatsKind, makeStats},
+    {kExtractKind, makeExtract},
 };
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "runner/restore_run.h"
 
-#include "backup/saved_rules.h"
 #include "base/process.h"
 #include "base/retry.h"
 #include "base/warnings.h"
@@ -13,7 +12,6 @@
 #include "runner/restore_beginning.h"
 #include "runner/restore_scratch.h"
 #include "runner/scratch_run.h"
-#include "upkeep/extract/classes.h"
 
 namespace sheaf {
 namespace {
@@ -21,24 +19,6 @@ namespace {
 constexpr int kMostAttempts = 3;
 constexpr Duration kPatienceWithTwin = 30s;
 constexpr Duration kPatienceAfterStop = 5s;
-
-Sparing sparingFor(Repository& repository, const Snapshot& snapshot, std::vector<Bytes> own_paths) {
-  const SnapshotInfo& info = snapshot.info;
-  Sparing sparing{.paths = std::move(own_paths)};
-  std::vector<SavedRules> all{rulesOf(snapshot)};
-  const std::string& source = info.extract_of.empty() ? info.source : info.extract_of;
-  if (const std::optional<SnapshotInfo> newest = repository.newest(source); newest && !newest->removed)
-    all.push_back(rulesOf(repository.load(*newest)));
-  for (const SavedRules& rules : all) {
-    sparing.excludes.push_back(rules.allPatterns());
-    const Tags tags = rules.tags();
-    std::ranges::copy(tags.names(), std::back_inserter(sparing.tags));
-  }
-  for (const RetentionClass& each : notedClasses(snapshot.facts.configuration)) {
-    if (each.sourceFor(source) == info.source) sparing.projects = each.projects;
-  }
-  return sparing;
-}
 
 void askToResume(const std::string& cause) { warnUser(cause + "; the same command resumes the restore"); }
 
@@ -156,12 +136,10 @@ class RestoreRun {
   void locate() {
     const std::shared_ptr<SnapshotReader> snapshot = request_.open_snapshot(parameters_.snapshot);
     const bool needs_checkpoints = request_.limits.operations || request_.limits.bytes || recalls() ||
-                                   !parameters_.wishes.order.empty() || parameters_.wishes.deletes ||
-                                   earlier_.state == EarlierRun::kOpen;
+                                   !parameters_.wishes.order.empty() || earlier_.state == EarlierRun::kOpen;
     small_ = request_.locate(*snapshot, parameters_) && !needs_checkpoints;
-    const std::vector<Bytes> spared = sparedPaths(caller_, request_.runner, parameters_.target.location);
-    parameters_.places = findPlaces(*snapshot, parameters_.wishes, spared);
-    if (parameters_.wishes.deletes) parameters_.sparing = sparingFor(repository_, snapshot->snapshot(), spared);
+    parameters_.places =
+        findPlaces(*snapshot, parameters_.wishes, sparedPaths(caller_, request_.runner, parameters_.target.location));
     parameters_.places.is_proved = liesInProvedProjects(*snapshot, parameters_.wishes.top, request_.for_each_path);
     parameters_.overwritten = overwrittenPaths();
     const std::string& target = parameters_.target.location;

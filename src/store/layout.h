@@ -49,7 +49,6 @@ inline constexpr ObjectKind kDamageRows{.prefix = "damage-rows/", .twinned = tru
 inline constexpr ObjectKind kCheckPlaces{.prefix = "checks/"};
 inline constexpr ObjectKind kFindings{.prefix = "findings/", .twinned = true};
 inline constexpr ObjectKind kDrills{.prefix = "drills/"};
-inline constexpr ObjectKind kPrunes{.prefix = "prunes/"};
 inline constexpr ObjectKind kAcceptedFalls{.prefix = "accepted/"};
 inline constexpr ObjectKind kReceipts{.prefix = "receipts/", .twinned = true};
 inline constexpr ObjectKind kOpenRestores{.prefix = "restores/", .twinned = true};
@@ -71,7 +70,7 @@ inline constexpr std::array kAll{kConfig,     kKeys,         kLedgerNotes,  kSna
                                  kReceipts,   kMarkers,      kReserve,      kReserveFiles,  kPackLayers,
                                  kPackRows,   kOpenRestores, kResumePoints, kErasures,      kUnprunedErasures,
                                  kCopies,     kLargeBundles, kInventories,  kTrails,        kPlacedHolds,
-                                 kBallots,    kErased,       kPrunes};
+                                 kBallots,    kErased};
 
 }  // namespace stored
 

@@ -42,10 +42,7 @@ void listIntoTables(Store& store, const Task& task, const RowOfObject& row_of, S
   // A directory is listed in one step, however large it is.
   std::map<TableId, RowBuffer> buffers;
   const auto reached = store.listSome(part.folder, part.after, kListedInTask, [&](const Store::Entry& entry) {
-    if (isPast(entry.key)) return;
-    step.count(kObjectsListed);
-    step.count(kBytesListed, entry.size);
-    const auto row = row_of(entry.key);
+    const auto row = isPast(entry.key) ? std::nullopt : row_of(entry.key);
     if (!row) return;
     RowBuffer& rows = buffers[row->first];
     rows.add({row->second, encode(entry.size), step.stamp()});

@@ -19,10 +19,6 @@ std::string runOfKey(std::string_view key);
 // The table and the key of an object's row, if it is to have one. The row's value is the object's size.
 using RowOfObject = std::function<std::optional<std::pair<TableId, Bytes>>(const std::string& key)>;
 
-// Counters of all objects that such tasks have met.
-constexpr std::string_view kObjectsListed = "objects_listed";
-constexpr std::string_view kBytesListed = "bytes_listed";
-
 // Runs a task whose state is a FolderPart, and spawns what is left of it.
 void listIntoTables(Store& store, const Task& task, const RowOfObject& row_of, Sealer& sealer, ObjectSink& sink,
                     Step& step);

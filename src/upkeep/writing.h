@@ -29,8 +29,6 @@ void beginBackup(Repository& repository, const std::string& source);
 
 // One of kSettings.
 void changeSetting(Repository& repository, const std::string& setting, bool on);
-// Zero takes it away.
-void changeCapacity(Repository& repository, uint64_t bytes);
 
 inline void beginDeleting(Repository& repository) { beginWriting(repository, Use::kDelete); }
 

@@ -98,8 +98,6 @@ class Season {
     std::string flaw = checkSums(site_.repository, info, rows) + oracle_->check(rows, projects);
     if (flaw.empty()) flaw = oracle_->checkRestores(rows, projects, lostPartsOf(site_.repository, info, projects));
     if (flaw.empty() && !is_short && !has_errors_) flaw = checkEarned(projects, began);
-    if (flaw.empty() && last_) flaw = checkChanges(last_->first, rows, last_->second, projects);
-    last_.emplace(rows, projects);
     return flaw;
   }
 
@@ -121,7 +119,6 @@ class Season {
   const bool has_long_turn_;
   std::map<std::pair<Time, ObjectId>, std::set<Time>> turns_;  // by look and project
   std::optional<ProjectOracle> oracle_;
-  std::optional<std::pair<SnapshotRows, std::vector<Project>>> last_;
   bool has_errors_ = false;
 };
 
@@ -173,9 +170,7 @@ TEST(Projects, TheOracleObjectsToGradesThatWereNotEarned) {
       {"is not there", [](ProjectRow& row, const SnapshotInfo& info) { row.saved = info.time(); }},
       {"lacks its contents", [](ProjectRow& row, const SnapshotInfo& info) { row.saved = info.finished; }},
       {"fits no instant", [](ProjectRow& row, const SnapshotInfo&) { row.proved = row.saved.has_value(); }},
-      {"is not proved", [](ProjectRow& row, const SnapshotInfo& info) { row.proved &= info.unproved == 0; }},
-      {"changed files", [](ProjectRow& row, const SnapshotInfo&) { row.changed = 0; }},
-      {"as removed", [](ProjectRow& row, const SnapshotInfo&) { row.removed = 0; }}};
+      {"is not proved", [](ProjectRow& row, const SnapshotInfo& info) { row.proved &= info.unproved == 0; }}};
   for (const auto& [objection, mistake] : mistakes) {
     uint64_t seed = 0;
     while (seed < 500 && runSeason(seed, mistake).find(objection) == std::string::npos) ++seed;

@@ -2,10 +2,9 @@
 """Runs all of a site's commands side by side, under churn and faults, and holds their record against the promises.
 
 Three machines back up a simfs and a disk, in whole and in short nights. Beside that they restore every snapshot, forget
-with a class, prune, check, erase leavers, lock the bucket, pull into a vault on tape, roll targets back while their
-users work, and ask for the morning check and the bill. It needs root,
-PYTHONPATH=tests/system, and minio and etcd for `--store s3`. It leaves FOLDER/record.jsonl and FOLDER/logs, and ends as
-`storm_check.py --plant` does. A seed fixes what is drawn, but not when it falls.
+with a class, prune, check, erase leavers, lock the bucket, pull into a vault on tape, and roll targets back while their
+users work. It needs root, PYTHONPATH=tests/system, and minio and etcd for `--store s3`. It leaves FOLDER/record.jsonl
+and FOLDER/logs, and ends as `storm_check.py --plant` does. A seed fixes what is drawn, but not when it falls.
 """
 
 import argparse
@@ -23,10 +22,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable
 
-from programs import BIN, Line, run, wait_until
+from programs import BIN, Line, run
 from storm_check import KEPT, judge
 from storm_files import CLASS, seconds
-from storm_reports import MAX_AGE_SECONDS
 from storm_site import Site
 from storm_targets import Round
 from storm_users import Users, inventory
@@ -228,29 +226,6 @@ class Storm:
                 this.roll_back(self.newest[name])
             this.clear()
 
-    def check_morning(self) -> None:
-        self.site.ask("status", "--check", *self.configured, "--max-age", f"{MAX_AGE_SECONDS}s")
-
-    def report(self) -> None:
-        self.check_morning()
-        self.site.ask("stats", *self.chance.choice([(), ("--by", "project"), ("--by", "project")]), host="job1")
-        self.site.calm.wait(3)
-
-    def report_when_calm(self) -> None:
-        """A backup that is killed must show as stopped, until the same command has finished it."""
-        site = self.site
-        with ThreadPoolExecutor(1) as thread:
-            thread.submit(self.night, "sim", "--rescan", "--max-ops", 30)
-            command = wait_until(lambda: site.commands_for("backup", "sim"), "the backup")[0]
-            command.wait_for("checkpoint")
-            site.crash(site.hosts.jobs)
-        site.note("abandoned", source="sim")
-        self.check_morning()
-        self.night("sim", "--rescan", *UNCAPPED)
-        self.check_morning()
-        site.ask("stats", "--by", "project", host="job1")
-        site.ask("stats", stored_bytes=site.stored_bytes())
-
     def lock(self) -> None:
         asked = self.site.ask("lock", "--for", "1h", "--inventories", self.site.work / "inventories", host="job2")
         if any("inventory" in line for line in lines(asked, "summary")):
@@ -303,7 +278,7 @@ class Storm:
 
     def rage(self) -> None:
         site = self.site
-        parts: list[tuple[object, ...]] = [(self.upkeep,), (self.read_again,), (self.pull,), (self.report,)]
+        parts: list[tuple[object, ...]] = [(self.upkeep,), (self.read_again,), (self.pull,)]
         parts += [(self.hide_a_change,), (self.strike_sweep,)]
         parts += [(work, name) for work in (self.churn, self.nights) for name in self.sources]
         parts += [(self.lend, host) for host in site.hosts.jobs]
@@ -331,7 +306,6 @@ class Storm:
                 (0 for _ in range(4) if self.night(name, *UNCAPPED)["code"] == 0), 1))
         self.night_in_an_outage(self.chance)
         self.upkeep()
-        self.report_when_calm()
         self.pull()
         for repo in site.places:
             site.ask("check", "--read-data", "--skip-offline", repo=repo)

@@ -16,10 +16,9 @@ import storm_site_plants  # noqa: F401 (it adds to PLANTS)
 from programs import Line
 from storm_files import Files, History, lies_in, seconds, start_of
 from storm_plants import PLANTS
-from storm_reports import check_bills, check_mornings, summary_of
 from storm_target_check import check_targets
 from storm_users import Found
-from storm_waits import check_waits, night_of
+from storm_waits import check_waits, night_of, summary_of
 
 KEPT = 3
 LOST_LEDGER = "rebuild-ledger`|rebuilding the ledger|ledger has lost the run|ledger.* is no longer the directory"
@@ -273,7 +272,7 @@ class Checker:
 
     def told_of(self, snapshot: str, command: str) -> list[Line] | None:
         """A storm asks only once, in the repository from which it first restores the snapshot."""
-        return next(([line for line in asked["lines"] if "path" in line and line["type"] != "mass_change"]
+        return next(([line for line in asked["lines"] if "path" in line]
                      for repo in ("origin", "vault") for asked in self.requests(command, repo)
                      if asked["snapshot"] == snapshot and asked["code"] in (0, 3)), None)
 
@@ -332,7 +331,7 @@ class Checker:
         self.counts.update(f"faults: {line['fault']}" for line in self.of["fault"])
         self.counts.update({kind: len(self.of[kind]) for kind in ("fault", "change", "erased")})
         self.counts["unlogged changes owed"] = sum(change["ended"] < NEVER for change in self.unlogged)
-        others = () if self.only else (check_waits(self), check_mornings(self), check_bills(self), check_targets(self))
+        others = () if self.only else (check_waits(self), check_targets(self))
         return itertools.chain(self.endings(), self.retention(), self.outages(), self.vault(), *others, self.restores())
 
 

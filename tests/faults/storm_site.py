@@ -12,7 +12,6 @@ import shutil
 import signal
 import threading
 import time
-import urllib.parse
 from pathlib import Path
 from typing import Any, Iterator, Sequence
 
@@ -22,7 +21,7 @@ from mounts import Local, unmount
 from programs import BIN, PASSWORD, Background, Line, Simfs, run
 from servers import Etcd, Minio, Server
 
-WITH_JOBS = {"backup", "join", "restore", "prune", "check", "copy", "verify", "erase", "forget", "stats"}
+WITH_JOBS = {"backup", "join", "restore", "prune", "check", "copy", "verify", "erase", "forget"}
 MEMBERS = ["etcd0", "etcd1", "etcd2"]
 SIMFS_SERVERS = [f"{kind}{number}" for kind in ("mds", "oss") for number in range(3)]
 PATIENCE_SECONDS = 240
@@ -135,16 +134,6 @@ class Site:
             sweeps_beside="sweep" in stages, said=command.err.read_text(errors="replace")[-1500:], **more)
         self.note("request", **asked)
         return asked
-
-    def stored_bytes(self) -> int:
-        """Of the origin, by the store's own word."""
-        if not self.servers:
-            return sum(path.stat().st_size for path in Path(self.places["origin"]).rglob("*") if path.is_file())
-        total, after = 0, ""
-        while objects := re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)", self.ask_minio(
-                f"?list-type=2&prefix=origin%2F&start-after={urllib.parse.quote(after, safe='')}")):
-            total, after = total + sum(int(size) for _, size in objects), objects[-1][0]
-        return total
 
     def ask_minio(self, query: str, *options: str) -> str:
         return run(*self.hosts.prefix("store"), "curl", "-fsS", "--retry", 9, "--aws-sigv4", "aws:amz:us-east-1:s3",

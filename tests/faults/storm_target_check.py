@@ -4,13 +4,11 @@ from typing import TYPE_CHECKING, Any, Iterator
 
 from programs import Line
 from storm_files import LOST, lies_in
-from storm_targets import EXCLUDED, FIRST_STRANGER
+from storm_targets import FIRST_STRANGER
 from storm_users import Found
 
 if TYPE_CHECKING:
     from storm_check import Checker
-
-LISTED_AND_SAVED = {("unproved", "current"), ("still_changing", "current")}
 
 
 def by_path(rows: list[list[Any]]) -> dict[str, Found]:
@@ -31,12 +29,9 @@ class Target:
         self.edits = {edit["path"]: edit for edit in line["edits"]}
         self.remarks = [each for each in self.last["lines"] if each["type"] == "remark"]
         self.kept = [each["path"] for each in self.remarks if each["kind"] == "kept"]
-        self.skipped = [each["path"] for each in checker.told_of(name, "skipped") or ()
-                        if (each["reason"], each.get("kept")) not in LISTED_AND_SAVED]
         self.has_lost_scratch = line["kind_of"] == "disk" and any(
             lost["host"] == self.last["host"] and checker.numbered[line["requests"][0]]["began"] < lost["at"]
             < self.last["began"] for lost in checker.of["cache lost"])
-        self.rows = checker.told_of(name, "projects")
 
     def check_glimpses(self) -> Iterator[str]:
         """A new directory comes into sight with all of its files, whole. A restore in order that starts anew cannot
@@ -79,10 +74,9 @@ class Target:
         if self.line["left"]:
             yield f"target: {self.line['left']} is left"
 
-    def is_provably_absent(self, path: str) -> bool:
-        row = next((row for row in self.rows or () if row["path"] and lies_in(path, row["path"])), None)
-        return not any(lies_in(path, above) for above in self.skipped if above not in ("", ".")) and (
-            self.snapshot["verdict"] == "complete" or bool(row and row["proved"] and not row["errors"]))
+    def strangers(self) -> list[str]:
+        """What was there before, is not in the snapshot, and no user has touched."""
+        return sorted(self.before.keys() - self.saved.keys() - self.edits.keys())
 
     def check_strangers(self) -> Iterator[str]:
         for path in self.files.keys() - self.saved.keys() - self.before.keys() - self.edits.keys():
@@ -90,15 +84,10 @@ class Target:
                 yield f"target: {path} has come from nowhere"
         if self.before and [Found(*row)[1:3] for row in self.line["beside"]] != [(FIRST_STRANGER, 0)]:
             yield f"removed: the directory behind a link now has {self.line['beside']}"
-        for path in self.before.keys() - self.saved.keys() - self.edits.keys() if self.rows else ():
-            if EXCLUDED in path.split("/") or not self.is_provably_absent(path):
-                self.counts["names that --delete must spare"] += 1
-                if self.files.get(path) != self.before[path]:
-                    yield f"removed: {path} was to be spared"
-            elif self.snapshot["verdict"] == "complete" and not self.is_excused(path):
-                self.counts["names that --delete must remove"] += 1
-                if path in self.files:
-                    yield f"not removed: {path}"
+        for path in self.strangers():
+            self.counts["names that a restore must spare"] += 1
+            if self.files.get(path) != self.before[path]:
+                yield f"removed: {path} was to be spared"
 
     def findings(self) -> Iterator[str]:
         self.counts[f"restores with jobs to a {self.line['kind_of']}"] += 1

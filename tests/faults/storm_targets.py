@@ -1,6 +1,6 @@
 """Restores of a storm that have jobs, into targets whose users watch them and work there meanwhile.
 
-A round restores one snapshot into a new directory, spoils that, and rolls it back to another with `--delete`.
+A round restores one snapshot into a new directory, spoils that, and rolls it back to another with `--overwrite`.
 """
 
 import contextlib
@@ -138,7 +138,7 @@ class Round:
 
     def roll_back(self, snapshot: str) -> bool:
         self.spoil()
-        return self.restore(snapshot, self.chance.choice([self.work, self.work, self.follow]), "--delete",
+        return self.restore(snapshot, self.chance.choice([self.work, self.work, self.follow]),
                             "--overwrite", self.chance.choice(["if-changed", "always"]), "--exclude", EXCLUDED)
 
     def clear(self) -> None:

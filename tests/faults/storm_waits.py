@@ -3,12 +3,15 @@
 from typing import TYPE_CHECKING, Iterator
 
 from programs import Line
-from storm_reports import summary_of
 
 if TYPE_CHECKING:
     from storm_check import Checker
 
 MOST_SECONDS_LATE = 30
+
+
+def summary_of(asked: Line) -> Line:
+    return next((line for line in reversed(asked["lines"]) if line["type"] == "summary"), {})
 
 
 def night_of(asked: Line) -> float:

@@ -246,30 +246,4 @@ std::string checkSums(Repository& repository, const SnapshotInfo& info, const Sn
   return files == info.files ? "" : "the projects' files do not add up";
 }
 
-std::string checkChanges(const SnapshotRows& last, const SnapshotRows& rows, const std::vector<Project>& last_projects,
-                         const std::vector<Project>& projects) {
-  const auto isFile = [](const SnapshotRows& of, ObjectId id) {
-    const auto record = of.records.find(id);
-    return record != of.records.end() && record->second.data != ObjectRecord::kMissing &&
-           record->second.attributes.type != FileType::kDirectory;
-  };
-  for (const auto& [path, row] : projects) {
-    const auto before = std::ranges::find(last_projects, row.id, [](const Project& each) { return each.row.id; });
-    if (path.empty() || before == last_projects.end()) continue;
-    std::map<ObjectId, size_t> names;
-    countNames(rows, row.id, names);
-    uint64_t changed = 0;
-    uint64_t stayed = 0;
-    for (const auto& [id, count] : names) {
-      if (!isFile(rows, id) || !isFile(last, id)) continue;
-      stayed += count;
-      if (rows.contents.contains(id) && rows.contents.at(id) != last.contents.at(id)) changed += count;
-    }
-    if (row.changed != changed) return fmt::format("/{} counts {} changed files, not {}", path, row.changed, changed);
-    if (row.removed != before->row.files - std::min(before->row.files, stayed))
-      return fmt::format("/{} counts {} files as removed, and {} have stayed", path, row.removed, stayed);
-  }
-  return {};
-}
-
 }  // namespace sheaf

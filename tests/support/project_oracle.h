@@ -56,8 +56,5 @@ class ProjectOracle {
 
 // Whether the snapshot's sums, and those of its projects, are what a recount gives. Empty if they are.
 std::string checkSums(Repository& repository, const SnapshotInfo& info, const SnapshotRows& rows);
-// Likewise the files that each project counts as changed and removed since the snapshot before, by their bytes.
-std::string checkChanges(const SnapshotRows& last, const SnapshotRows& rows, const std::vector<Project>& last_projects,
-                         const std::vector<Project>& projects);
 
 }  // namespace sheaf

@@ -21,15 +21,11 @@ constexpr uint64_t kTasksForAllCores = 128;
 constexpr uint32_t kMostClimbs = 64;
 // Hourly runs must not push one out before the morning check has shown it.
 constexpr size_t kMostVanishings = 100;
-constexpr size_t kMostMassChanges = 8;
-constexpr int64_t kMassChangeSeconds = int64_t{7} * 24 * 3600;
 
 // The last row of kProjectCountsTable. The others are those of kProjectsTable that judgeEmpty() may change.
 struct ProjectTotals {
   ProjectCounts counts;  // without the states of those
   Sums root;
-  uint64_t changed = 0;
-  uint64_t removed = 0;
 };
 
 // Otherwise it stays in a walker's cache, however many rows are looked up.
@@ -156,7 +152,6 @@ class RowWriter {
     DirectorySums rest = climb.sumsOf({{root}})[0];
     totals_.root = rest.sums;
     matchByPaths(tops);
-    findReplaced(tops);
     for (size_t i = 0; i < tops.size(); ++i, yieldIfBusy()) {
       write(tops[i], below[i]);
       rest = {root, rest.sums - below[i].sums, rest.marks - below[i].marks};
@@ -178,32 +173,6 @@ class RowWriter {
       if (const std::optional<Bytes> row = rows.get('/' + top.path))
         (last_rows_[top.id] = decode<ProjectRow>(*row)).id = top.id;
     }
-  }
-
-  // Where a project's top has been deleted and made anew, the new one has lost the old one's files.
-  void findReplaced(const std::vector<ProjectTop>& tops) {
-    TableReader rows(walk_.cache, tableOf(context_.base(walk_.state).tables, kProjectsTable));
-    for (const ProjectTop& top : tops) {
-      const std::optional<Bytes> stored = last_rows_.contains(top.id) ? std::nullopt : rows.get('/' + top.path);
-      if (!stored) continue;
-      const auto row = decode<ProjectRow>(*stored);
-      if (!std::ranges::binary_search(tops, row.id, {}, &ProjectTop::id)) replaced_[top.id] = row;
-    }
-  }
-
-  void countChanges(const ProjectRow& last, const Marks& marks, ProjectRow& row) {
-    row.changed = marks.changed;
-    row.removed = std::max(last.files + marks.added, row.files) - row.files;
-    totals_.changed += row.changed;
-    totals_.removed += row.removed;
-    std::vector<MassChange>& changes = row.mass_changes = last.mass_changes;
-    std::erase_if(changes,
-                  [&](const MassChange& each) { return now_.seconds - each.noticed.seconds > kMassChangeSeconds; });
-    if (last.files < MassChange::kLeastFiles || 2 * (row.changed + row.removed) <= last.files) return;
-    // The first ones lead to the oldest snapshots.
-    if (changes.size() == kMostMassChanges) changes.pop_back();
-    changes.push_back({now_, context_.services.run, walk_.state.base->id, last.files, row.changed, row.removed});
-    ++totals_.counts.mass_changed;
   }
 
   void noteVanished(const std::vector<ProjectTop>& tops) {
@@ -248,7 +217,6 @@ class RowWriter {
     row.pending = marks.pending;
     row.kept = marks.kept;
     row.gone = top.is_kept;
-    if (!is_new || replaced_.contains(top.id)) countChanges(is_new ? replaced_.at(top.id) : last->second, marks, row);
     if (top.path.empty()) row.vanishings = vanishings_;
     // Earlier nights of the rescan have left their marks on the row that it then belonged to.
     const bool was_disturbed =
@@ -284,9 +252,6 @@ class RowWriter {
   const NightClaim& claim_;
   Step& step_;
   LastRows last_rows_ = readLastRows(context_, walk_);
-  // A night may be long, and the morning check must find its mass changes among the last day's.
-  const Time now_ = context_.parameters.date.value_or(wallClock());
-  LastRows replaced_;  // by the ids that have their paths now
   // For a project that has no row yet.
   bool history_is_lost_ = !walk_.state.base && walk_.state.result.sequence > 1;
   std::vector<Vanishing> vanishings_;
@@ -356,7 +321,7 @@ void takeProjectRows(Planner& run, const Sums& totals) {
   tables.erase(kNewSumsTable);
 }
 
-void countProjectRows(Planner& run, const Snapshot& snapshot, NightRecord& tonight) {
+void countProjectRows(Planner& run, const Snapshot& snapshot) {
   TableReader table(run.cache, run.stage.tables[kProjectCountsTable]);
   std::vector<Project> unjudged;
   for (Cursor rows = table.scan(prefixRange("/")); rows.row(); rows.next(), yieldIfBusy())
@@ -366,8 +331,6 @@ void countProjectRows(Planner& run, const Snapshot& snapshot, NightRecord& tonig
   const auto totals = decode<ProjectTotals>(table.get("totals").value());
   run.state.projects = totals.counts;
   for (const auto& [path, row] : unjudged) run.state.projects.add(path, stateOf(row));
-  tonight.changed = totals.changed;
-  tonight.removed = totals.removed;
 }
 
 void addProjectRowTasks(TaskKinds& kinds, BackupContext& context, Walk& walk) {

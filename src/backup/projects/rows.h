@@ -22,8 +22,8 @@ void planFetchingTops(Planner& run);
 void planProjectRows(Planner& run, Time time);
 // Gives the run's tables what that has written. `totals` are the snapshot's.
 void takeProjectRows(Planner& run, const Sums& totals);
-// Gives the run's state the projects' states, as every other command will see them, and `tonight` their changes.
-void countProjectRows(Planner& run, const Snapshot& snapshot, NightRecord& tonight);
+// Gives the run's state the projects' states, as every other command will see them.
+void countProjectRows(Planner& run, const Snapshot& snapshot);
 
 void addProjectRowTasks(TaskKinds& kinds, BackupContext& context, Walk& walk);
 

@@ -18,19 +18,6 @@ ObjectId parentAsDirectory(const AuditedObject& object, ObjectId root) {
   return object.parents.empty() ? ObjectId{} : object.parents[0];
 }
 
-bool isSavedFile(const AuditedObject& object) {
-  return object.record && object.record->data != ObjectRecord::kMissing &&
-         object.record->attributes.type != FileType::kDirectory;
-}
-
-// Ransomware may put the mtime back, and `touch` changes nothing else. So that counts only where there is no digest.
-bool haveSameContents(const AuditedObject& before, const AuditedObject& after) {
-  const Attributes& then = before.record->attributes;
-  const Attributes& now = after.record->attributes;
-  if (then.size != now.size || then.link_target != now.link_target) return false;
-  return before.digest && after.digest ? before.digest == after.digest : then.mtime == now.mtime;
-}
-
 // Leaves the ids of which the table has neither a row nor a deletion.
 void lookUp(TableReader& table, std::vector<ObjectId>& ids, const std::function<void(ObjectId, const Row&)>& take) {
   if (!std::ranges::is_sorted(ids)) std::ranges::sort(ids);
@@ -56,14 +43,12 @@ Sums Sums::operator-(const Sums& less) const {
 
 Marks Marks::operator+(const Marks& more) const {
   return {pending + more.pending,     errors + more.errors,   kept + more.kept,   still_changing + more.still_changing,
-          disturbed + more.disturbed, earlier + more.earlier, moved + more.moved, skipped + more.skipped,
-          changed + more.changed,     added + more.added};
+          disturbed + more.disturbed, earlier + more.earlier, moved + more.moved, skipped + more.skipped};
 }
 
 Marks Marks::operator-(const Marks& less) const {
   return {pending - less.pending,     errors - less.errors,   kept - less.kept,   still_changing - less.still_changing,
-          disturbed - less.disturbed, earlier - less.earlier, moved - less.moved, skipped - less.skipped,
-          changed - less.changed,     added - less.added};
+          disturbed - less.disturbed, earlier - less.earlier, moved - less.moved, skipped - less.skipped};
 }
 
 // There is one for each directory, and few have marks.
@@ -108,12 +93,6 @@ void Postings::addChange(const AuditedObject& before, const AuditedObject& after
   if (parent == parentAsDirectory(before, root_)) return;
   postings_[after.id].parent = parent;
   if (parent && parent != after.id) ++postings_[parent].awaited;
-}
-
-void Postings::markChange(const AuditedObject& before, const AuditedObject& after) {
-  const bool is_new = !isSavedFile(before);
-  if (!isSavedFile(after) || (!is_new && haveSameContents(before, after))) return;
-  for (const ObjectId parent : after.parents) ++(postings_[parent].marks.*(is_new ? &Marks::added : &Marks::changed));
 }
 
 void Postings::write(ByteView task, Step& step) const {

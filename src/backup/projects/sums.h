@@ -39,10 +39,7 @@ struct Marks {
   uint64_t disturbed = 0;
   uint64_t earlier = 0;  // against the second, unless the project's turn has begun tonight
   uint64_t moved = 0;    // against any proof
-  // As in ProjectRow.
-  uint64_t skipped = 0;
-  uint64_t changed = 0;
-  uint64_t added = 0;  // the names of files that the base lacks
+  uint64_t skipped = 0;  // as in ProjectRow
 
   Marks operator+(const Marks& more) const;
   Marks operator-(const Marks& less) const;
@@ -81,8 +78,6 @@ class Postings {
 
   void add(ObjectId directory, const Posting& posting) { postings_[directory].add(posting); }
   void addChange(const AuditedObject& before, const AuditedObject& after);
-  // Where there is a base: marks a file as added or changed.
-  void markChange(const AuditedObject& before, const AuditedObject& after);
   // `task` must differ from that of every other call in the stage.
   void write(ByteView task, Step& step) const;
   // Writes what it has so far, if that is much: one segment can hold half a million directories.

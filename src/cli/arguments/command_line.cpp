@@ -133,7 +133,6 @@ std::vector<Setting> withoutOwnSource(std::vector<Setting> settings) {
                                                        "max-rate",
                                                        "recall",
                                                        "rescan-every",
-                                                       "start-at",
                                                        "stop-at",
                                                        "walkers"};
   const auto is_rooted = [](const std::string& pattern) {
@@ -281,8 +280,8 @@ std::vector<Configuration> CommandLine::parts(const Configuration& configuration
     fail(Fault::kUsage, "-r or SHEAF_REPOSITORY would leave out the sources of {} that have other repositories",
          session_.config_file);
   }
-  static const std::set<std::string_view> kForEach{"backup", "check",     "forget", "init",   "projects",
-                                                   "prune",  "snapshots", "stats",  "status", "verify"};
+  static const std::set<std::string_view> kForEach{"backup", "check",     "forget", "init",  "projects",
+                                                   "prune",  "snapshots", "status", "verify"};
   const std::string snapshot = given(command == "forget" ? "snapshots" : "SNAPSHOT");
   const bool is_for_one =
       !(source + given("--force") + given("--changes") + given("--accept-new-filesystem") + given("--accept-missing"))
@@ -298,10 +297,7 @@ std::vector<const ConfiguredSource*> CommandLine::slots(const Configuration& con
   std::erase_if(of_every_command, [](const Setting& setting) { return !setting.command.empty(); });
   apply(of_every_command);
   const std::vector<ConfiguredSource>& sources = configuration.sources;
-  for (const ConfiguredSource& source : sources) {
-    session_.configured_paths[source.name] = source.path;
-    if (source.is_retired) session_.retired_sources.insert(source.name);
-  }
+  for (const ConfiguredSource& source : sources) session_.configured_paths[source.name] = source.path;
 
   const std::string& command = command_->get_name();
   if (command == "forget") return slotsOfForget(sources);
@@ -310,7 +306,6 @@ std::vector<const ConfiguredSource*> CommandLine::slots(const Configuration& con
   const std::string wanted = name.empty() ? given("SOURCE") : name;
   if (wanted.empty() && command == "release") return {nullptr};
   std::vector<const ConfiguredSource*> chosen = sourcesMatching(sources, wanted, /*may_be_path=*/name.empty());
-  if (command == "backup") dropRetired(chosen);
   for (const char* of_one_source : {"--accept-missing", "--accept-new-filesystem", "--changes"}) {
     if (chosen.size() > 1 && !given(of_one_source).empty()) {
       fail(Fault::kUsage, "{} is for one source, and {} has several: name it", of_one_source, session_.config_file);
@@ -361,6 +356,7 @@ bool CommandLine::namesOtherSource(const Configuration& configuration) const {
 
 const Action& CommandLine::configure(const Configuration& configuration, const ConfiguredSource* source) {
   session_.typed_options = valuesOf(*command_);
+  session_.configured_sources = configuration.sources.size();
   session_.configured_source = source != nullptr ? source->path : configuration.value("backup", "source");
   session_.configured_name = source != nullptr ? source->name : configuration.value("backup", "name");
   if (source != nullptr) {
@@ -382,13 +378,6 @@ const Action& CommandLine::configure(const Configuration& configuration, const C
   if (!session_.inventory.empty()) requireReader(command_->get_name());
   session_.options = valuesOf(*command_);
   return actions_.at(command_);
-}
-
-void dropRetired(std::vector<const ConfiguredSource*>& sources) {
-  const ConfiguredSource* first = sources.front();
-  std::erase_if(sources, [](const ConfiguredSource* each) { return each != nullptr && each->is_retired; });
-  if (sources.empty())
-    fail(Fault::kUsage, "the configuration says that {} is retired, so it gets no backups", first->name);
 }
 
 Configuration loadConfiguration(const std::string& path) {

@@ -40,7 +40,4 @@ class CommandLine {
 // Reads the file, and tries every setting, so that a mistake shows today and not on the night that it matters.
 Configuration loadConfiguration(const std::string& path);
 
-// For a backup. Throws Error(kUsage) if none is left.
-void dropRetired(std::vector<const ConfiguredSource*>& sources);
-
 }  // namespace sheaf

@@ -92,12 +92,11 @@ void refuseConfirmation(const Setting& setting) {
       {"erase", "owner"},
       {"erase", "everywhere"},
       {"lock", "forgotten"},
-      {"restore", "delete"},
       {"backup", "accept-missing"},
       {"backup", "accept-new-filesystem"}};
   if (!kConfirmations.contains({setting.command, setting.key})) return;
   if (setting.values.empty() || setting.values == std::vector<std::string>{"false"}) return;
-  fail(Fault::kUsage, "{}: '{}' can cost data, so it counts only on the command line", setting.where, setting.key);
+  fail(Fault::kUsage, "{}: '{}' can cost snapshots, so it counts only on the command line", setting.where, setting.key);
 }
 
 // No shell reads the file.
@@ -161,9 +160,6 @@ ConfiguredSource makeSource(const std::string& path, const toml::table& table) {
     if (describesRepository(setting.key)) setting.command.clear();
     if (setting.key == "name" || setting.key == "path") {
       (setting.key == "name" ? source.name : source.path) = asText(node, setting);
-    } else if (setting.key == "retired") {
-      if (!node.is_boolean()) fail(Fault::kUsage, "{}: 'retired' takes true or false", setting.where);
-      source.is_retired = node.as_boolean()->get();
     } else {
       source.settings.push_back(std::move(setting));
     }

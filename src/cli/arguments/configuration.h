@@ -30,7 +30,6 @@ struct ConfiguredSource {
   std::string path;
   std::vector<Setting> settings;
   std::vector<ConfiguredClass> classes;
-  bool is_retired = false;  // it gets no backups, and is never late
 };
 
 struct Configuration {

@@ -53,14 +53,10 @@ sheaf --inventory /var/lib/sheaf/NAME.inventory restore latest /mnt/new)"},
 sheaf ls latest alice -l)"},
     {"mount", R"(# Browse all snapshots.
 sheaf mount /mnt/backups)"},
-    {"projects", R"(# It lists what is late or lacks something, and then exits with 3.
+    {"projects", R"(# The morning check: it lists what is late or lacks something, and then exits with 3.
 sheaf projects --max-age 36h)"},
     {"prune", R"(# See how much space would come back.
 sheaf prune --dry-run)"},
-    {"report", R"(# The morning check as a page, with the last 30 nights of each source.
-sheaf report --output /srv/www/sheaf.html
-# One night in detail.
-sheaf report latest --source home)"},
     {"restore", R"(# One directory, into a new place.
 sheaf restore latest:/home/alice/thesis /tmp/thesis
 # One project, from the newest snapshot that has it proved.
@@ -74,19 +70,11 @@ sheaf restore latest /home --source home --overwrite if-changed)"},
     {"set", R"(# After a disaster: let backups go on into what was the vault.
 sheaf set vault off
 # Keep large files in bundles that the store may move to tape.
-sheaf set cold on
-# Tell `stats` how much a bucket may hold.
-sheaf set capacity 800T)"},
+sheaf set cold on)"},
     {"snapshots", R"(# The snapshots of one source.
 sheaf snapshots --source home)"},
-    {"stats", R"(# How full is the store, and when will it be full?
-sheaf stats
-# Who fills it?
-sheaf stats --by project)"},
     {"status", R"(# Is anything running, and when will it end?
-sheaf status
-# The morning check. It prints nothing if all is well, so it suits cron.
-sheaf status --check --quiet)"},
+sheaf status)"},
     {"versions", R"(# When did this file change?
 sheaf versions alice/thesis/thesis.tex)"},
 };

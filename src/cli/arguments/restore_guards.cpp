@@ -172,20 +172,6 @@ void checkSource(Session& session, const RestoreParameters& parameters, ByteView
        shownPath(target), *there.begin(), snapshot.source);
 }
 
-void checkPlaceToDeleteIn(Session& session, const RestoreParameters& parameters, ByteView path) {
-  const std::string& target = parameters.target.location;
-  const SnapshotInfo& own = parameters.snapshot;
-  if (sourcesAt(session, target, path).contains(own.extract_of.empty() ? own.source : own.extract_of)) return;
-  for (const std::string& source : session.sourceNames()) {
-    const SnapshotInfo newest = session.findSnapshot("latest", source);
-    const std::optional<Bytes> below = belowSource(newest, target);
-    const bool is_saved = below && OpenSnapshot(session.repository(), newest).reader.find(*below);
-    if (!is_saved && !pathWithin(normalPath(newest.location), normalPath(target))) continue;
-    fail(Fault::kUsage, "--delete would remove files of the source {} from {}, but what is restored belongs in {}",
-         source, shownPath(target), shownPath(path.empty() ? own.location : joinPath(own.location, path)));
-  }
-}
-
 void checkRoot(Session& session, const SnapshotInfo& snapshot, const std::string& target) {
   if (target == snapshot.location) return;
   const std::vector<SnapshotInfo> all = snapshotsOf(session, snapshot.source, {}, [](const Error& /*damage*/) {});

@@ -18,8 +18,6 @@ std::set<std::string> sourcesAt(Session& session, const std::string& target, std
 // These throw Error(kUsage).
 // For a source that was left open: the target must not be another one's place. `path` is what becomes the target.
 void checkSource(Session& session, const RestoreParameters& parameters, ByteView path);
-// For --delete: a directory that is backed up, or holds a source, must be the place of `path` itself.
-void checkPlaceToDeleteIn(Session& session, const RestoreParameters& parameters, ByteView path);
 // TARGET stands for the snapshot's root. Where the source's root has been widened or narrowed, it may be another one.
 void checkRoot(Session& session, const SnapshotInfo& snapshot, const std::string& target);
 // A pattern that misses what it was meant for would leave that to be overwritten. `paths` are the chosen ones.

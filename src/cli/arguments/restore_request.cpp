@@ -41,8 +41,7 @@ RestoreWishes wishesOf(const RestoreOptions& options) {
   if (options.suffix.find('/') != std::string::npos) fail(Fault::kUsage, "a suffix has no '/'");
   RestoreWishes wishes{.suffix = options.suffix,
                        .users = parseIdMap(options.users, parseUser),
-                       .groups = parseIdMap(options.groups, parseGroup),
-                       .deletes = options.deletes};
+                       .groups = parseIdMap(options.groups, parseGroup)};
   for (const std::string& file : options.exclude_files) {
     std::ranges::move(readExcludeFile(file), std::back_inserter(wishes.excludes));
   }
@@ -184,8 +183,6 @@ std::string nameOfRestore(Session& session, const SnapshotChoice& choice, const 
 }  // namespace
 
 RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& options) {
-  if (options.deletes && (options.overwrite.empty() || options.overwrite == "never"))
-    fail(Fault::kUsage, "--delete needs --overwrite with a rule that replaces, such as if-changed");
   PathList typed = typedPaths(options);
   ChosenProjects chosen = chooseProjects(session, options.snapshot, options.projects,
                                          options.projects.empty() ? "" : resolveTarget(options.target));
@@ -220,7 +217,6 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
   }
   if (leavesSourceOpen(session, options.snapshot, options.projects.empty() ? typed.first() : options.projects[0]))
     checkSource(session, parameters, chosen.renamed_to.value_or(top).path);
-  if (options.deletes) checkPlaceToDeleteIn(session, parameters, chosen.renamed_to.value_or(top).path);
   PathsInSource in_source(session, top.snapshot);
   typed.forEach([&](ByteView path) {
     if (options.order_file.empty()) return paths->add(fromTop(in_source, top, path));

@@ -20,7 +20,6 @@ struct RestoreOptions {
   std::vector<std::string> users;
   std::vector<std::string> groups;
   std::string overwrite;
-  bool deletes = false;
   std::string suffix;
   bool dry_run = false;
   bool list_objects = false;

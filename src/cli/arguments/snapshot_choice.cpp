@@ -20,20 +20,16 @@ namespace {
 
 constexpr size_t kDateBytes = 10;
 constexpr int64_t kNightSeconds = 12h / 1s;
-constexpr std::string_view kYesterday = "yesterday";
 
-bool isIdOrWord(ByteView text) {
-  return text == "latest" || text == kYesterday || text.find_first_not_of("0123456789abcdef") == text.npos;
-}
+bool isIdOrLatest(ByteView text) { return text == "latest" || text.find_first_not_of("0123456789abcdef") == text.npos; }
 
 bool isDate(ByteView text) {
-  if (text == kYesterday) return true;
   return text.size() >= kDateBytes && text.find_first_not_of("0123456789") == 4 && text[4] == '-' && text[7] == '-';
 }
 
 // A time of day has colons too, so after a date only ":/" starts a path.
 std::pair<std::string, Bytes> splitName(const std::string& name) {
-  const size_t colon = isIdOrWord(name.substr(0, name.find(':'))) ? name.find(':') : name.find(":/");
+  const size_t colon = isIdOrLatest(name.substr(0, name.find(':'))) ? name.find(':') : name.find(":/");
   return {name.substr(0, colon), colon == name.npos ? "" : name.substr(colon + 1)};
 }
 
@@ -99,11 +95,6 @@ std::set<std::string> sourcesMeantBy(Session& session, ByteView typed) {
 bool isBareDay(const std::string& date) {
   const size_t rest = date.find_first_not_of(' ', kDateBytes);
   return rest == std::string::npos || rest == date.find_first_of("Z+-", kDateBytes);
-}
-
-std::string yesterday() {
-  const Time midnight = parsePastTime(formatLocalTime(wallClock()).substr(0, kDateBytes));
-  return formatLocalTime({midnight.seconds - kNightSeconds}).substr(0, kDateBytes);
 }
 
 // The first instant after it.
@@ -202,7 +193,7 @@ void warnIfImported(Repository& repository, const SnapshotInfo& latest) {
 }
 
 SnapshotInfo findIn(Session& session, const std::string& which, const std::string& source) {
-  if (isDate(which)) return lastBefore(session, which == kYesterday ? yesterday() : which, source);
+  if (isDate(which)) return lastBefore(session, which, source);
   SnapshotInfo info = session.findSnapshot(which, source);
   if (which == "latest") warnIfImported(session.repository(), info);
   return info;
@@ -266,8 +257,7 @@ Bytes fromWorkingDirectory(Session& session, const Bytes& typed, const std::stri
 }
 
 bool looksLikeSnapshot(const std::string& text) {
-  const std::string which = splitName(text).first;
-  return isDate(which) ? !std::filesystem::exists(text) : isIdOrWord(which);
+  return isIdOrLatest(text) || (isDate(text) && !std::filesystem::exists(text));
 }
 
 std::optional<Bytes> belowSource(const SnapshotInfo& snapshot, ByteView typed) {
@@ -361,8 +351,8 @@ bool SnapshotChoice::isAmbiguous(Session& session, ByteView hint) const {
 }
 
 CLI::Option* addSnapshotChoice(CLI::App& app, SnapshotChoice& choice) {
-  CLI::Option* name = app.add_option(
-      "SNAPSHOT", choice.name, "An id, a prefix of one, 'latest', or a date or 'yesterday': the last one up to then");
+  CLI::Option* name =
+      app.add_option("SNAPSHOT", choice.name, "An id, a prefix of one, 'latest', or a date: the last one up to then");
   app.add_option("--source", choice.source, "Choose among the snapshots of the source with this name or location");
   return name->required();
 }

@@ -32,7 +32,6 @@ struct Options : BackupRequest {
   bool dry_run = false;
   bool detailed_exit = false;
   std::string time;
-  std::string start_at;
   std::string rescan_every = "7d";
   std::string keep_lost = "30d";
 };
@@ -188,37 +187,15 @@ void completeParameters(Session& session, Options& options) {
   if (const auto classes = classesOf(session, parameters.name)) noteClasses(*classes, parameters.configuration);
 }
 
-void checkStartTime(const std::string& text) {
-  if (text != "now" && !isTimeOfDay(text))
-    fail(Fault::kUsage, "--start-at takes HH:MM, or now; not {}", sheaf::quoted(text));
-}
-
-// A timer that catches up after a reboot, or a batch job from a queue, may start at any time. False if interrupted.
-bool awaitNight(Session& session, const Options& options) {
-  const char* of_unit = std::getenv("SHEAF_DEFAULT_START_AT");
-  const std::string start_at = options.start_at.empty() && of_unit != nullptr ? of_unit : options.start_at;
-  const std::string& stop_at = options.runner.stop_at;
-  const auto timeIn = [](Duration span) { return formatLocalTime({wallClock().seconds + span / 1s}); };
-  if (start_at.empty() && isTimeOfDay(stop_at) && lengthOfNight(stop_at) > 20h) {
-    warn(fmt::format("--stop-at {} has passed today, so this backup may run until {}. With --start-at it would wait",
-                     stop_at, timeIn(lengthOfNight(stop_at))));
-  }
-  if (start_at.empty() || start_at == "now") return true;
-  checkStartTime(start_at);
-  const auto left = [&] { return timeUntilNight(start_at, stop_at, wallClock()); };
-  if (left() == 0s) return true;
-  warn(fmt::format("the last night has ended, so this backup waits until {}. `--start-at now` begins at once",
-                   timeIn(left())));
-  const auto stopped = unlessStopped(session, "", 0s, [&] {
-    // The clock may be set meanwhile.
-    while (left() > 0s) sleepFor(std::min<Duration>(left(), 1min));
-  });
-  nightStart() = {};
-  return !stopped;
+// A timer that catches up after a reboot, or a batch job from a queue, may start just after the night has ended.
+void warnOfLateStart(const std::string& stop_at) {
+  if (!isTimeOfDay(stop_at) || lengthOfNight(stop_at) <= 20h) return;
+  warn(fmt::format("--stop-at {} has passed today, so this backup may run until {}", stop_at,
+                   formatLocalTime({wallClock().seconds + lengthOfNight(stop_at) / 1s})));
 }
 
 Exit backUp(Session& session, Options options) {
-  if (!options.dry_run && !awaitNight(session, options)) return Exit::kIncomplete;
+  if (!options.dry_run) warnOfLateStart(options.runner.stop_at);
   NightOutput output(session, options.parameters);
   std::exception_ptr failure;
   std::string message;
@@ -342,9 +319,6 @@ const Command kCommand("backup", "Back up a source, or resume its open run", [](
   app.add_option("--time", options->time, "Date the snapshot so, and not now")
       ->type_name("'YYYY-MM-DD[ HH:MM:SS]'")
       ->each(parsePastTime);
-  app.add_option("--start-at", options->start_at, "Between --stop-at and this time, wait; or now")
-      ->type_name("HH:MM")
-      ->each(checkStartTime);
   addRunnerOptions(app, options->runner);
   addLimitOptions(app, options->limits);
   return [options](Session& session) { return backUp(session, *options); };

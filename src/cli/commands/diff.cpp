@@ -11,7 +11,6 @@
 #include "browse/snapshot_diff.h"
 #include "browse/source_diff.h"
 #include "catalog/lineage.h"
-#include "cli/arguments/restore_guards.h"
 #include "cli/arguments/runner_options.h"
 #include "cli/output/browsing.h"
 #include "cli/output/verdicts.h"
@@ -115,15 +114,14 @@ class DifferencePrinter {
 
 Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
   if (options.read_data) fail(Fault::kUsage, "--read-data is for comparing with a live tree");
-  const ChosenPath top = options.before.findTop(session, {});
-  OpenSnapshot before(session.repository(), top.snapshot);
+  OpenSnapshot before(session.repository(), options.before.find(session));
   const Snapshot& first = before.reader.snapshot();
-  const bool needs_source = choosesByTime({options.after});
-  const ChosenPath other =
-      SnapshotChoice{options.after, needs_source ? first.info.source : options.before.source}.findTop(session, {});
-  const OpenSnapshot after(session.repository(), other.snapshot);
+  const SnapshotChoice choice{options.after, options.after == "latest" || options.after.find('-') != std::string::npos
+                                                 ? first.info.source
+                                                 : options.before.source};
+  const OpenSnapshot after(session.repository(), choice.find(session));
   const Snapshot& second = after.reader.snapshot();
-  if (other.path.empty() && first.root != second.root && first.info.location != second.info.location) {
+  if (first.root != second.root && first.info.location != second.info.location) {
     fail(Fault::kUsage, "snapshots {} and {} are not of one directory", first.info.id, second.info.id);
   }
   for (const SnapshotInfo* info : {&first.info, &second.info}) {
@@ -133,16 +131,12 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
   }
   DifferencePrinter printer(session);
   DamagedReads damage;
-  if (!top.path.empty() || !other.path.empty() || !comparesByIds(first, second)) {
+  if (!comparesByIds(first, second)) {
     SnapshotReader later(before.cache, second);
     before.copy.add(second);
     ContentReader contents(session.repository().store(), session.repository().sealer());
     contents.on_damage = damage.listener();
-    // A path that was typed must be there.
-    const SnapshotEntry counterpart =
-        other.path.empty() ? later.find(top.path).value_or(SnapshotEntry{}) : later.resolve(other.path);
-    diffByPaths({before.reader, before.reader.resolve(top.path)}, {later, counterpart}, contents,
-                [&](const Difference& difference) { printer.print(difference); });
+    diffByPaths(before.reader, later, contents, [&](const Difference& difference) { printer.print(difference); });
     damage.report(session.repository());
     return printer.finish();
   }
@@ -166,16 +160,12 @@ Exit diffWithSnapshot(Session& session, const DiffOptions& options) {
 
 // It is not resumed, since what it had found would be out of date.
 Exit diffWithSource(Session& session, const DiffOptions& options) {
-  const auto [saved, top] = options.before.findTop(session, absoluteLocation(options.after));
-  OpenSnapshot open(session.repository(), saved);
-  if (!top.empty() && !open.reader.resolve(top).isDirectory())
-    fail(Fault::kUsage, "{} is no directory. `sheaf dump` prints a file", shownPath(top));
-  const SavedRules rules = rulesOf(open.reader.snapshot());
+  const SnapshotInfo saved = options.before.findWhole(session, absoluteLocation(options.after));
+  const SavedRules rules = rulesOf(session.repository().load(saved));
   const SourceDiffParameters parameters{.snapshot = saved,
                                         .source = {absoluteLocation(options.after), rules.cross_mounts},
                                         .read_data = options.read_data,
-                                        .tags = rules.tags().names(),
-                                        .top = top};
+                                        .tags = rules.tags().names()};
   openSource(parameters.source);
   const SnapshotInfo& info = parameters.snapshot;
   ScratchRun scratch(session, options.runner,
@@ -190,8 +180,7 @@ Exit diffWithSource(Session& session, const DiffOptions& options) {
 
 const Command kCommand("diff", "Compare a snapshot with another, or with a live tree", [](CLI::App& app) -> Action {
   auto options = std::make_shared<DiffOptions>();
-  addSnapshotChoice(app, options->before)
-      ->description("An id, 'latest' or a date. With SNAPSHOT:PATH, only that is compared");
+  addSnapshotChoice(app, options->before);
   app.add_option("OTHER", options->after, "A later snapshot; or a path or simfs://host:port/path")->required();
   app.add_flag("--read-data", options->read_data, "Compare the bytes of all live files, even if they seem unchanged");
   addScratchOptions(app, options->runner);

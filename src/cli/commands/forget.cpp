@@ -153,7 +153,6 @@ Exit forgetChosen(Session& session, const Options& options) {
   const std::string source = chosen.source = chosenSource(session, options);
   if (chosen.all && !session.hasSnapshotsOf(source)) fail(Fault::kNotFound, "there is no snapshot of {}", source);
   chooseRules(session, chosen);
-  chosen.is_retired = session.retired_sources.contains(source);
   if (!chosen.dry_run && !session.sources_of_slots) beginDeleting(session.repository());
   if (session.slot == Session::Slot::kOneOfSeveral && !session.sources_of_slots) {
     std::set<std::string> names;

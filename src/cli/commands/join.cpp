@@ -59,8 +59,7 @@ RunReport lend(Session& session, Runner& runner, const Run& run, bool wait) {
 Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   // One configuration serves every machine of a run, and other sources' runs may be open too.
   if (choice.name.empty() && choice.runner.scratch.empty()) choice.name = session.configuredSourceName();
-  const size_t sources = session.configured_paths.size() - session.retired_sources.size();
-  const bool has_several = choice.name.empty() && choice.runner.scratch.empty() && session.configured_paths.size() > 1;
+  const bool has_several = choice.name.empty() && choice.runner.scratch.empty() && session.configured_sources > 1;
   std::optional<Run> next;
   const auto await = [&](const std::function<void()>& look) {
     next.reset();
@@ -104,7 +103,7 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
           next = findReplacement(workspace, run, kReplacementGap);
         } else if (has_several && run.kind == kBackupKind) {
           sources_done += outdated || exit != Exit::kComplete ? 0 : 1;
-          if (sources_done == sources) return;
+          if (sources_done == session.configured_sources) return;
           within(exit == Exit::kComplete ? kNextSourceGap : kAfterAStopGap,
                  [&] { next = awaitTurn(workspace, run.id); });
         } else if (outdated && exit == Exit::kComplete) {

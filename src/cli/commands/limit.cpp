@@ -11,32 +11,25 @@
 namespace sheaf {
 namespace {
 
-Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options, bool default_pace) {
+Exit limit(Session& session, Runner& runner, const RunChoice& choice, const LimitOptions& options) {
   const Run run = choice.require(runner.workspace());
   Limits limits = readLimits(runner.workspace(), run.name);
-  if (options != LimitOptions() || default_pace) {
+  if (options != LimitOptions()) {
     if (run.kind != kBackupKind && run.kind != kRestoreKind && run.kind != kCopyKind) {
       fail(Fault::kUsage, "only backups, restores and copies have caps, and {} is none of those", run.name);
     }
     if (livesInRepository(run)) refuseIfCopy(session.repository());
     runner.workspace().require_ledger();
-    limits = changeRecord<Limits>(runner.workspace(), limitsKey(run.name), [&](const Limits& found) {
-      Limits changed = options.over(found);
-      if (default_pace) changed.greed = Greed::kUsual;
-      return changed;
-    });
+    limits = changeRecord<Limits>(runner.workspace(), limitsKey(run.name),
+                                  [&](const Limits& found) { return options.over(found); });
     renewResumePoint(runner.workspace(), run.name);
   }
   const uint64_t operations = limits.operations_per_second;
   const uint64_t bytes = limits.bytes_per_second;
   const bool greedy = limits.greed == Greed::kGreedy;
   if (session.json) {
-    printJson({{"type", "limits"},
-               {"name", run.name},
-               {"max_ops", operations},
-               {"max_rate", bytes},
-               {"greedy", greedy},
-               {"no_greedy", limits.greed == Greed::kNone}});
+    printJson(
+        {{"type", "limits"}, {"name", run.name}, {"max_ops", operations}, {"max_rate", bytes}, {"greedy", greedy}});
   } else {
     fmt::print("{}: requests to each metadata server {}; reading {}{}\n", run.name,
                operations == 0 ? "not capped" : fmt::format("at most {}/s", operations),
@@ -51,10 +44,8 @@ Exit limit(Session& session, Runner& runner, const RunChoice& choice, const Limi
 const Command kCommand("limit", "Show or change the open run's caps", [](CLI::App& app) -> Action {
   auto options = std::make_shared<LimitOptions>();
   addLimitOptions(app, *options);
-  auto default_pace = std::make_shared<bool>();
-  app.add_flag("--default-pace", *default_pace, "Undo --greedy or --no-greedy")->excludes("--greedy");
-  return onChosenRun(app, [options, default_pace](Session& session, Runner& runner, const RunChoice& choice) {
-    return limit(session, runner, choice, *options, *default_pace);
+  return onChosenRun(app, [options](Session& session, Runner& runner, const RunChoice& choice) {
+    return limit(session, runner, choice, *options);
   });
 });
 

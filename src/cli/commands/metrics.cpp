@@ -40,8 +40,7 @@ void serve(Session& session, const std::string& address) {
   } else {
     warn("serving " + url);
   }
-  serveMetrics(
-      *listener, [&] { return toPrometheusText(collectMetrics(open, expected, session.retired_sources, warn)); }, warn);
+  serveMetrics(*listener, [&] { return toPrometheusText(collectMetrics(open, expected, warn)); }, warn);
 }
 
 void printAsJson(const std::vector<Gauge>& gauges) {
@@ -66,7 +65,7 @@ Exit showMetrics(Session& session, const Options& options) {
   };
   // A file must not go on saying that all is well.
   if (options.output.empty()) open();
-  auto gauges = collectMetrics(open, session.expectedSources(), session.retired_sources, warn);
+  auto gauges = collectMetrics(open, session.expectedSources(), warn);
   if (!options.output.empty()) {
     // The text collector joins all files of a machine, and keeps only one of two equal series.
     for (Gauge& gauge : gauges) {

@@ -86,33 +86,6 @@ void printVanishedJson(const std::string& source, const Vanished& vanished, Line
   }
 }
 
-void printMassChanges(Session& session, const SnapshotInfo& info, const std::vector<Project>& projects) {
-  const std::vector<Listed> listing = session.repository().listing(info.source);
-  LinePrinter out;
-  for (const auto& [path, row] : projects) {
-    for (const MassChange& change : row.mass_changes) {
-      const auto before = std::ranges::find(listing, change.before, &Listed::id);
-      const bool is_kept = before != listing.end() && !before->forgotten();
-      if (!session.json) {
-        out.print(massChangeSentence(path, change) + (is_kept ? "." : ", which is no longer kept."));
-        continue;
-      }
-      Json line{{"type", "mass_change"}};
-      setBytes(line, "path", path);
-      line.update({{"noticed", formatTime(change.noticed, /*exact=*/true)},
-                   {"snapshot", change.snapshot},
-                   {"before", change.before},
-                   {"before_is_kept", is_kept},
-                   {"files", change.files},
-                   {"changed", change.changed},
-                   {"removed", change.removed},
-                   {"source", info.source}});
-      out.print(line);
-    }
-  }
-  out.flush();
-}
-
 // That of the safe project that was saved longest ago.
 std::optional<Time> safeSince(const std::vector<Project>& projects, Time due) {
   const auto oldest = [&](std::optional<Time> since, const Project& project) {
@@ -163,11 +136,9 @@ std::set<Bytes> waitingInLost(Session& session, const SnapshotInfo& info, const 
 
 // True if all are safe.
 bool showSnapshot(Session& session, const Options& options, const SnapshotInfo& info, Time due) {
-  const Time since_vanished = due;
-  if (session.retired_sources.contains(info.source)) due = {};
   std::vector<Project> projects = readProjectsWithDamage(session.repository(), info);
   sortWorstFirst(projects, due);
-  const std::vector<Vanished> vanished = vanishedSince(session.repository(), info, projects, since_vanished);
+  const std::vector<Vanished> vanished = vanishedSince(session.repository(), info, projects, due);
   const ProjectCounts counts = countProjects(projects, vanished, due);
   const std::optional<Time> since = safeSince(projects, due);
   const std::set<Bytes> in_lost = waitingInLost(session, info, projects);
@@ -182,7 +153,6 @@ bool showSnapshot(Session& session, const Options& options, const SnapshotInfo& 
     }
     for (const Vanished& each : vanished) printVanishedJson(info.source, each, out);
     out.flush();
-    if (counts.mass_changed > 0) printMassChanges(session, info, projects);
     printJson({{"type", "summary"},
                {"source", info.source},
                {"snapshot", info.id},
@@ -191,7 +161,6 @@ bool showSnapshot(Session& session, const Options& options, const SnapshotInfo& 
   } else if (!session.quiet || counts.needAttention() > 0 || !in_lost.empty()) {
     printTable(options, projects, due, in_lost);
     std::ranges::for_each(vanished, printVanished);
-    if (counts.mass_changed > 0) printMassChanges(session, info, projects);
     writeOutput(fmt::format("{}, snapshot {}: {}.{}{}\n", info.source, info.id, countsText(counts),
                             since ? fmt::format(" The saved ones are as of {} or later.", formatLocalTime(*since)) : "",
                             options.all || counts.safe() == 0 ? "" : " --all lists them."));
@@ -216,11 +185,6 @@ Exit showProjects(Session& session, const Options& options) {
   if (sources.empty()) fail(Fault::kNotFound, "the repository has no snapshot, so no project is saved");
   bool all_safe = true;
   for (const SourceStanding& source : sources) {
-    // No backup would mend what it lacks.
-    if (session.retired_sources.contains(source.name)) {
-      if (!session.json && !session.quiet) writeOutput(fmt::format("{}: it is retired.\n", source.name));
-      continue;
-    }
     if (!source.newest) showUnsavedSource(session, source.name);
     all_safe &= source.newest && showSnapshot(session, options, *source.newest, due);
   }

@@ -1,4 +1,4 @@
-// One self-contained HTML page about a snapshot and the run that made it, or about all sources.
+// One self-contained HTML page about a snapshot and the run that made it.
 
 #include <algorithm>
 #include <system_error>
@@ -7,11 +7,9 @@
 #include "browse/skipped.h"
 #include "browse/usage.h"
 #include "cli/output/browsing.h"
-#include "cli/output/html.h"
 #include "cli/output/output_file.h"
 #include "cli/output/pending_output.h"
 #include "cli/output/project_output.h"
-#include "cli/output/site_page.h"
 #include "monitor/charts.h"
 #include "monitor/standing.h"
 
@@ -23,10 +21,45 @@ constexpr size_t kProjectRows = 200;
 constexpr size_t kSafeProjectRows = 10;
 constexpr size_t kSkippedRows = 200;
 
+constexpr const char* kHead = R"(<!DOCTYPE html>
+<html lang="en"><meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<style>
+body { font: 15px/1.4 system-ui, sans-serif; color: #1c2430; background: #fff; max-width: 970px; margin: 2em auto; padding: 0 1em }
+h1 { font-size: 24px; margin: 0 } h2 { font-size: 17px; margin: 1.4em 0 .4em }
+p { color: #566173; margin: .3em 0; overflow-wrap: anywhere }
+.complete { color: #13753a } .partial, .incomplete, .alarm { color: #b3261e }
+dl { display: flex; flex-wrap: wrap; gap: .5em 2.2em } dt { color: #566173; font-size: 13px } dd { margin: 0; font-size: 19px }
+svg { width: 100% } svg text { font-size: 11px; fill: #566173 } .grid { stroke: #c9d0da; stroke-width: .5 }
+.area, .dealt { fill: #3f74b5; color: #3f74b5 } .stolen { fill: #4ba596; color: #4ba596 } .taken-over { fill: #d9730d; color: #d9730d }
+table { border-collapse: collapse; width: 100% } th { color: #566173; font-weight: 400; font-size: 13px }
+th, td { text-align: right; padding: .15em .5em; border-bottom: 1px solid #e4e8ee; white-space: nowrap }
+th:first-child, td:first-child { text-align: left; white-space: pre-wrap; overflow-wrap: anywhere; width: 55% }
+#stages th:first-child, #stages td:first-child { width: 30% } tfoot { font-weight: 600 }
+#projects th:first-child, #projects td:first-child { width: auto; min-width: 9em } .wide { overflow-x: auto }
+#projects :is(th, td):is(:nth-child(-n+4), :last-child) { text-align: left } #projects td { vertical-align: top }
+#projects :is(.unsaved, .late) td:nth-child(2) { color: #b3261e; font-weight: 600 }
+#projects .in_part td:nth-child(2) { color: #9a5b00; font-weight: 600 } #projects .proved td:nth-child(2) { color: #13753a }
+</style>
+)";
+
 struct Options {
   SnapshotChoice snapshot;
   std::string output;
 };
+
+std::string grouped(uint64_t number) {
+  std::string digits = std::to_string(number);
+  for (size_t at = digits.size(); at > 3; at -= 3) digits.insert(at - 3, ",");
+  return digits;
+}
+
+std::string row(const char* cell, std::initializer_list<std::string> texts, std::string_view kind = {}) {
+  std::string html = kind.empty() ? "<tr>" : fmt::format("<tr class=\"{}\">", kind);
+  for (const std::string& text : texts) html += fmt::format("<{0}>{1}</{0}>", cell, escapeMarkup(text));
+  return html + "</tr>\n";
+}
 
 std::string proofText(const SnapshotInfo& info, const Trust& trust) {
   std::string_view means =
@@ -141,7 +174,7 @@ std::string standing(Session& session, const SnapshotInfo& info) {
 std::string projects(Repository& repository, SnapshotReader& snapshot, Time due) {
   std::vector<Project> all = readProjectsWithDamage(repository, snapshot.snapshot().info);
   const ProjectCounts counts = countProjects(all, vanishedSince(repository, snapshot.snapshot().info, all, due), due);
-  if (all.size() == 1 && counts.vanished + counts.mass_changed == 0) return "";
+  if (all.size() == 1 && counts.vanished == 0) return "";
   sortWorstFirst(all, due);
   const size_t shown = std::min({all.size(), kProjectRows, counts.unsafe() + kSafeProjectRows});
   std::string html = "<h2>Projects</h2><p>" + countsText(counts) + ".</p><div class=\"wide\"><table id=\"projects\">" +
@@ -188,53 +221,41 @@ std::string skipped(SnapshotReader& snapshot) {
          (count > kSkippedRows ? "<p>There are more: <code>sheaf skipped</code> lists them all.</p>\n" : "");
 }
 
-std::string snapshotPage(Session& session, const SnapshotInfo& info, bool is_latest) {
+Exit writeReport(Session& session, const Options& options) {
   Repository& repository = session.repository();
+  const SnapshotInfo info = options.snapshot.find(session);
   OpenSnapshot open(repository, info);
   RunHistory history;
   if (!tolerate(Fault::kDamaged, [&] { history = loadHistory(repository.store(), repository.sealer(), info.id); })) {
     warn("the run's timeline is damaged, so the report has no charts");
   }
   // The page of any other stays true, since a project is then late by the snapshot's own night.
+  const bool is_latest = options.snapshot.name == "latest";
   const Time due = is_latest ? usualDueTime() : Time{info.nightTime().seconds - int64_t{kUsualMaxAgeHours} * 3600};
-  return kPageHead + (is_latest ? standing(session, info) : "") + overview(info, open.reader.snapshot().facts.trust) +
-         projects(session.repository(), open.reader, due) + pending(repository, info) + charts(history.periods) +
-         stages(history.costs) + largestDirectories(open.origin(session), open.reader) + skipped(open.reader) +
-         "</html>\n";
-}
-
-Exit writeReport(Session& session, const Options& options) {
-  SnapshotChoice choice = options.snapshot;
-  if (choice.name.empty() && !choice.source.empty()) choice.name = "latest";
-  const std::optional<SnapshotInfo> info = choice.name.empty() ? std::nullopt : std::optional(choice.find(session));
-  const std::string page =
-      info ? snapshotPage(session, *info, choice.name == "latest" && !session.retired_sources.contains(info->source))
-           : sitePage(checkRepository(session, usualDueTime()), session.access().location);
-  const std::string path =
-      options.output.empty() ? fmt::format("sheaf-{}.html", info ? info->id : "report") : options.output;
+  const std::string page = kHead + (is_latest ? standing(session, info) : "") +
+                           overview(info, open.reader.snapshot().facts.trust) +
+                           projects(session.repository(), open.reader, due) + pending(repository, info) +
+                           charts(history.periods) + stages(history.costs) +
+                           largestDirectories(open.origin(session), open.reader) + skipped(open.reader) + "</html>\n";
+  const std::string path = options.output.empty() ? fmt::format("sheaf-{}.html", info.id) : options.output;
   if (path == "-") {
     writeOutput(page);
     return Exit::kComplete;
   }
   replaceFile(path, page, OutputFile::kPrivate);
-  Json line{{"type", "report"}, {"snapshot", info ? Json(info->id) : Json()}};
+  Json line{{"type", "report"}, {"snapshot", info.id}};
   setBytes(line, "path", path);
   session.json ? printJson(line) : fmt::print("wrote {}\n", sheaf::quoted(path));
   return Exit::kComplete;
 }
 
-const Command kCommand("report", "Write an HTML page about all sources, or about one snapshot",
-                       [](CLI::App& app) -> Action {
-                         auto options = std::make_shared<Options>();
-                         addSnapshotChoice(app, options->snapshot)
-                             ->required(false)
-                             ->description("Without one, the page is about all sources");
-                         app.add_option(
-                                "-o,--output", options->output,
-                                "The file, or - for standard output (default: sheaf-report.html or sheaf-ID.html)")
-                             ->type_name("FILE");
-                         return [options](Session& session) { return writeReport(session, *options); };
-                       });
+const Command kCommand("report", "Write an HTML page about a snapshot", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<Options>();
+  addSnapshotChoice(app, options->snapshot);
+  app.add_option("-o,--output", options->output, "The file, or - for standard output (default: sheaf-ID.html)")
+      ->type_name("FILE");
+  return [options](Session& session) { return writeReport(session, *options); };
+});
 
 }  // namespace
 }  // namespace sheaf

@@ -91,17 +91,14 @@ const Command kCommand("restore", "Restore a snapshot, or some paths of it", [](
       add_list("--project", options->projects, "NAME", "Likewise this project; SNAPSHOT may then be 'last-proved'")
           ->excludes(path, paths);
   addWithLost(app, options->with_lost);
-  CLI::Option* in_order =
-      app.add_option("--in-order", options->order_file, "Finish and open each listed path in turn, and then the rest")
-          ->type_name("FILE")
-          ->excludes(path, paths, project);
+  app.add_option("--in-order", options->order_file, "Finish and open each listed path in turn, and then the rest")
+      ->type_name("FILE")
+      ->excludes(path, paths, project);
   add_list("-e,--exclude", options->excludes, "PATTERN", "Leave out what matches this gitignore pattern");
   add_list("--exclude-file", options->exclude_files, "FILE", "Read such patterns from a file");
   CLI::Option* overwrite = app.add_option("--overwrite", options->overwrite,
                                           "What to do where a name is taken; by default, keep and report it")
                                ->check(CLI::IsMember(kOverwriteNames));
-  app.add_flag("--delete", options->deletes, "With --overwrite, also remove what the snapshot does not have")
-      ->excludes(in_order);
   app.add_option("--suffix", options->suffix,
                  "Where a name is taken by another file, restore beside it, with this added")
       ->excludes(overwrite);

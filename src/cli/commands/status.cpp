@@ -4,9 +4,7 @@
 #include "backup/run/parameters.h"
 #include "backup/view_record.h"
 #include "base/retry.h"
-#include "cli/arguments/criteria.h"
 #include "cli/arguments/run_choice.h"
-#include "cli/morning_check.h"
 #include "cli/output/output.h"
 #include "cli/output/pending_output.h"
 #include "cli/output/progress.h"
@@ -209,13 +207,6 @@ void printStanding(const SourceStanding& standing, const std::optional<ProjectCo
   fmt::print("\n");
 }
 
-void printRetired(const SourceStanding& standing, bool json) {
-  if (!json) return fmt::print("{}: it is retired, and {}.\n", standing.name, newestText(standing.newest.value()));
-  Json line = standingJson({standing.name, standing.newest});
-  line.update({{"projects", nullptr}, {"retired", true}});
-  printJson(line);
-}
-
 void printAlarms(Session& session, const std::string& source) {
   for (const Hold& alarm : standingAlarms(session.repository(), session.repository().listing(source))) {
     if (session.json) {
@@ -266,16 +257,14 @@ void printSources(Session& session, const RunChoice& choice, const std::vector<S
     const std::string run_name = backupRunName(standing.name);
     const auto isItsRun = [&](const Status& status) { return status.run.name == run_name; };
     if (!choice.names({.name = run_name}) && std::ranges::none_of(runs, isItsRun)) continue;
-    const bool is_retired = session.retired_sources.contains(standing.name);
-    is_retired ? printRetired(standing, session.json)
-               : printStanding(standing, projectsOf(session.repository(), standing), session.json);
+    printStanding(standing, projectsOf(session.repository(), standing), session.json);
     const auto hasStopped = [&](const Status& status) { return isItsRun(status) && !status.running; };
-    if (standing.failure && !is_retired && !session.json && std::ranges::any_of(runs, hasStopped))
+    if (standing.failure && !session.json && std::ranges::any_of(runs, hasStopped))
       fmt::print("  Mend that before you resume its run.\n");
     printUnreleasedViews(session, standing.name);
     printHeldRestores(session, standing.name, runs);
     if (is_vault) printAlarms(session, standing.name);
-    if (is_retired || !standing.newest || standing.newest->pending == 0) continue;
+    if (!standing.newest || standing.newest->pending == 0) continue;
     // Its source may have been removed since.
     tolerate(Fault::kNotFound, [&] {
       printPending(*standing.newest, describePendingWork(session.repository(), *standing.newest), session.json);
@@ -298,7 +287,7 @@ bool warnOfForgottenRuns(Workspace& workspace, const RunChoice& choice) {
 // A ledger on the same disk has then no word of what has failed.
 void warnIfFull(Store& store) {
   if (const std::optional<uint64_t> free = store.freeBytes(); free && *free < kMiB)
-    warn("the store is full, so no backup can go on: see `sheaf stats`");
+    warn("the store is full, so no backup can go on. Add space, or see `sheaf forget --prune`");
 }
 
 Exit status(Session& session, const RunChoice& choice) {
@@ -322,56 +311,11 @@ Exit status(Session& session, const RunChoice& choice) {
   return Exit::kComplete;
 }
 
-Exit check(Session& session, const std::string& max_age) {
-  const MorningCheck found = checkRepository(session, parsePastTime(max_age));
-  for (const auto& [kind, source, message, next_step] : found.concerns) {
-    if (session.json) {
-      printJson({{"type", "concern"},
-                 {"kind", kind},
-                 {"source", source.empty() ? Json() : Json(source)},
-                 {"message", message},
-                 {"next_step", next_step}});
-    } else {
-      fmt::print("{}{}{}.\n  {}.\n", source, source.empty() ? "" : ": ", message, next_step);
-    }
-  }
-  uint64_t saved = 0;
-  for (const CheckedSource& source : found.sources) saved += source.projects.safe();
-  if (session.json) {
-    printJson({{"type", "summary"}, {"concerns", found.concerns.size()}, {"projects_saved", saved}});
-  } else if (!session.quiet || !found.concerns.empty()) {
-    const std::string projects = saved == 0   ? "No project is up to date"
-                                 : saved == 1 ? "1 project is saved"
-                                              : fmt::format("{} projects are saved", saved);
-    fmt::print("{}. {}, and {}.\n", headline(found), projects,
-               found.space.free ? formatBytes(*found.space.free) + " is free" : "the free space is unknown");
-  }
-  return found.concerns.empty() ? Exit::kComplete : Exit::kPartial;
-}
-
-struct Options {
-  RunChoice choice;
-  bool check = false;
-  std::string max_age = fmt::format("{}h", kUsualMaxAgeHours);
-};
-
-const Command kCommand("status", "Show what is running or stopped, or all that needs attention",
+const Command kCommand("status", "Show what is running or stopped, and how far it has come",
                        [](CLI::App& app) -> Action {
-                         auto options = std::make_shared<Options>();
-                         addRunChoice(app, options->choice);
-                         CLI::Option* checks = app.add_flag("--check", options->check,
-                                                            "List all that needs attention, and then exit with 3")
-                                                   ->excludes("run")
-                                                   ->excludes("--scratch");
-                         app.add_option("--max-age", options->max_age,
-                                        "With --check: a project is late if it was last saved longer ago")
-                             ->type_name("AGE")
-                             ->each(parsePastTime)
-                             ->capture_default_str()
-                             ->needs(checks);
-                         return [options](Session& session) {
-                           return options->check ? check(session, options->max_age) : status(session, options->choice);
-                         };
+                         auto choice = std::make_shared<RunChoice>();
+                         addRunChoice(app, *choice);
+                         return [choice](Session& session) { return status(session, *choice); };
                        });
 
 }  // namespace

@@ -80,10 +80,7 @@ Exit runVerify(Session& session, Options options) {
   std::set<std::string> sources;
   for (const auto& [name, path] : session.configured_paths) sources.insert(name);
   if (sources.empty() && session.isAmbiguous("latest", "")) sources = session.sourceNames();
-  if (sources.size() < 2 && session.retired_sources.empty()) return drill(session, options);
-  // There may be nothing left to compare those with.
-  for (const std::string& retired : session.retired_sources) sources.erase(retired);
-  if (sources.empty()) return Exit::kComplete;
+  if (sources.size() < 2) return drill(session, options);
   std::vector<SideSource> all;
   all.reserve(sources.size());
   for (const std::string& source : sources) all.push_back({source, options.runner.stop_at});

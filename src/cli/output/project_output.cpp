@@ -33,14 +33,6 @@ std::string projectSentence(const ProjectRow& row) {
   return fmt::format("{} as of {}{}", row.proved ? "saved and proved" : "saved", formatLocalTime(*row.saved), but);
 }
 
-std::string massChangeSentence(ByteView path, const MassChange& change) {
-  return fmt::format(
-      "{} had a MASS CHANGE: of its {} files, {} were rewritten and {} gone in snapshot {}, at {}. The snapshot before "
-      "is {}",
-      shownProject(path), change.files, change.changed, change.removed, change.snapshot,
-      formatLocalTime(change.noticed), change.before);
-}
-
 Json projectJson(const Project& project, Time due) {
   const ProjectRow& row = project.row;
   const auto time = [](const std::optional<Time>& known) {
@@ -60,9 +52,7 @@ Json projectJson(const Project& project, Time due) {
                                      {"errors", row.errors},
                                      {"skipped", row.skipped},
                                      {"mounts", row.mounts},
-                                     {"kept", row.kept},
-                                     {"changed", row.changed},
-                                     {"removed", row.removed}})
+                                     {"kept", row.kept}})
     line[name] = number;
   return line;
 }
@@ -82,7 +72,6 @@ std::string countsText(const ProjectCounts& counts) {
   }
   if (text.empty()) text = "there is no project";
   if (counts.vanished > 0) text += fmt::format("; {} VANISHED", counts.vanished);
-  if (counts.mass_changed > 0) text += fmt::format("; {} with a MASS CHANGE", counts.mass_changed);
   return text;
 }
 
@@ -91,7 +80,6 @@ Json countsJson(const ProjectCounts& counts) {
   for (size_t state = 0; state < kProjectStates; ++state)
     all[projectStateName(static_cast<ProjectState>(state))] = counts.by_state.at(state);
   all["vanished"] = counts.vanished;
-  all["mass_changed"] = counts.mass_changed;
   return all;
 }
 

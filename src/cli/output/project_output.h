@@ -14,8 +14,6 @@ std::string projectStateText(ProjectState state);
 std::string lacksText(const ProjectRow& row);
 // "saved as of 2026-01-07T22:40:00Z, with 1 unreadable"
 std::string projectSentence(const ProjectRow& row);
-// It ends with the id of the snapshot before.
-std::string massChangeSentence(ByteView path, const MassChange& change);
 Json projectJson(const Project& project, Time due);
 
 // "598 projects are saved, 571 with proof; 1 late, 1 in part"

@@ -14,8 +14,8 @@ namespace sheaf {
 namespace {
 
 constexpr uint64_t kRemarksShown = 20;  // of each kind, without --json
-constexpr std::array<const char*, PlannedAction::kKinds> kActionNames{"create", "replace", "beside", "attributes",
-                                                                      "keep",   "fail",    "delete", "unchanged"};
+constexpr std::array<const char*, PlannedAction::kKinds> kActionNames{"create", "replace", "beside",   "attributes",
+                                                                      "keep",   "fail",    "unchanged"};
 
 constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
     "restored beside what is there, as",
@@ -31,7 +31,6 @@ constexpr std::array<const char*, RestoreRemark::kKinds> kRemarkTexts{
 };
 
 const char* textOf(const RestoreRemark& remark) {
-  if (remark.is_extra) return "not in the snapshot, and not removed";
   if (remark.may_have_come)
     return "left, since a directory above it may have been moved there since the restore began. It differs in";
   if (remark.changed_since) return "changed since the restore began, and left so. It differs in";
@@ -64,9 +63,6 @@ void noteAdvice(const RestoreRemark& remark, const RestoreParameters& parameters
   }
   if (remark.may_have_come)
     advice.insert("below directories that are always busy, name what is to be replaced with --path");
-  if (parameters.wishes.deletes && (remark.kind == RestoreRemark::kDamaged || remark.kind == RestoreRemark::kUnread))
-    advice.insert(
-        "--delete has removed nothing, since any other name may be the last copy of such a file. --exclude them");
   if (!remark.offline.empty()) {
     advice.insert(
         "the same command with --recall brings what is offline, and with --dry-run it tells how much that is");
@@ -121,7 +117,6 @@ void printEach(Session& session, const RestoreParameters& parameters,
     setBytes(line, "path", path);
     setBytes(line, "cause", remark.cause);
     if (remark.changed_since) line["changed_since"] = true;
-    if (remark.is_extra) line["not_removed"] = true;
     out.print(line);
   });
   out.flush();
@@ -144,7 +139,6 @@ void printSummary(Session& session, const RestoreOutcome& summary) {
     addCounts(line, summary.counters);
     line.update({{"files_written", summary.files_written}, {"seconds", summary.seconds}});
     if (checked != Time{}) line["checked_since"] = formatTime(checked);
-    line["deleted"] = counter(summary.counters, kDeleted);
     line["haste"] = counter(summary.counters, kHasteCounter);
     line["stages"] = stagesJson(summary.costs);
     // This throws if the verdict cannot be told.
@@ -161,8 +155,6 @@ void printSummary(Session& session, const RestoreOutcome& summary) {
   if (const uint64_t anew = counter(summary.counters, "placed_anew"); anew > 0) {
     text += fmt::format("{} files have their saved striping, but on data servers that the target chose\n", anew);
   }
-  if (parameters.wishes.deletes)
-    text += fmt::format("{} names that the snapshot does not have were removed\n", counter(summary.counters, kDeleted));
   text += hasteText(summary.counters);
   // Otherwise the verdict is as of now.
   if (checked != Time{} &&

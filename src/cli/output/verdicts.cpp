@@ -8,7 +8,6 @@
 #include "upkeep/erase/erase.h"
 #include "upkeep/extract/extract.h"
 #include "upkeep/prune/prune.h"
-#include "upkeep/stats/stats.h"
 #include "upkeep/verify/verify.h"
 
 namespace sheaf {
@@ -20,7 +19,6 @@ Exit tellOfRun(Session& session, Workspace& workspace, const RunReport& report) 
   if (kind == kCheckKind) return tellOfCheck(session, scratch, report);
   if (kind == kVerifyKind) return tellOfDrill(session, scratch, report);
   if (kind == kPruneKind) return tellOfPrune(session, report);
-  if (kind == kStatsKind) return tellOfStats(session, scratch, report);
   if (kind == "diff") return tellOfDiff(session, scratch, report);
   if (kind == kCopyKind) return tellOfCopy(session, report);
   if (kind == kEraseKind || kind == kEraseDryRunKind) return tellOfErasure(session, report);

@@ -13,7 +13,6 @@ Exit tellOfRun(Session& session, Workspace& workspace, const RunReport& report);
 Exit tellOfRestore(Session& session, SegmentCache& scratch, const RunReport& report);
 Exit tellOfCheck(Session& session, SegmentCache& scratch, const RunReport& report);
 Exit tellOfDrill(Session& session, SegmentCache& scratch, const RunReport& report);
-Exit tellOfStats(Session& session, SegmentCache& scratch, const RunReport& report);
 Exit tellOfDiff(Session& session, SegmentCache& scratch, const RunReport& report);
 Exit tellOfCopy(Session& session, const RunReport& report);
 Exit tellOfErasure(Session& session, const RunReport& report);

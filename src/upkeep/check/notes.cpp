@@ -99,14 +99,4 @@ void saveDrillRecord(Repository& repository, const std::string& source, const Dr
   replaceNotes(repository, stored::kDrills.folder(source), record);
 }
 
-std::optional<PruneRecord> loadPruneRecord(Repository& repository) {
-  const std::vector<PruneRecord> records = loadNotes<PruneRecord>(repository, stored::kPrunes.folder());
-  if (records.empty()) return std::nullopt;
-  return std::ranges::max(records, {}, &PruneRecord::ended);
-}
-
-void savePruneRecord(Repository& repository, const PruneRecord& record) {
-  replaceNotes(repository, stored::kPrunes.folder(), record);
-}
-
 }  // namespace sheaf

@@ -1,7 +1,7 @@
 #pragma once
 
-// What a check, a drill or a prune leaves in the repository, for the next and for the metrics. A note that is lost or
-// damaged costs only its memory.
+// What a check or a drill leaves in the repository, for the next and for the metrics. A note that is lost or damaged
+// costs only its memory.
 
 #include <set>
 
@@ -28,8 +28,5 @@ std::set<PackId> unreadSuspects(Repository& repository, const std::set<PackId>& 
 
 std::optional<DrillRecord> loadDrillRecord(Repository& repository, const std::string& source);
 void saveDrillRecord(Repository& repository, const std::string& source, const DrillRecord& record);
-
-std::optional<PruneRecord> loadPruneRecord(Repository& repository);
-void savePruneRecord(Repository& repository, const PruneRecord& record);
 
 }  // namespace sheaf

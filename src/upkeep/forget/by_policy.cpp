@@ -239,10 +239,9 @@ void keepRecentArrivals(std::vector<Decision>& decisions) {
 
 // Of one source, or of the extracts of one class. Those that are yet to be made count, and get no decision.
 std::vector<Decision> applyRules(Repository& repository, const SnapshotList& list, const RetentionPolicy& policy,
-                                 const std::vector<SnapshotInfo>& infos, bool is_retired, ForgetReport& report) {
+                                 const std::vector<SnapshotInfo>& infos, ForgetReport& report) {
   const Settled settled = infos.back().extract_of.empty() ? twoRoundsAgo(repository, infos) : Settled{};
-  const Time now = wallClock();
-  const auto reasons = applyPolicy(is_retired ? agedPolicy(policy, infos.back(), now) : policy, infos, now, settled);
+  const auto reasons = applyPolicy(policy, infos, wallClock(), settled);
   std::vector<Decision> decisions;
   for (size_t i = 0; i < infos.size(); ++i) {
     if (infos[i].manifest.empty()) {
@@ -284,12 +283,12 @@ void settle(const std::vector<Question>& questions, bool force, std::vector<Deci
 bool planSource(Repository& repository, const SnapshotList& list, const ForgetOptions& options,
                 const std::vector<SnapshotInfo>& infos, ForgetReport& report) {
   std::vector<Question> questions;
-  std::vector<Decision> decisions = applyRules(repository, list, options.policy, infos, options.is_retired, report);
+  std::vector<Decision> decisions = applyRules(repository, list, options.policy, infos, report);
   const std::vector<PlannedExtracts> classes = planClasses(repository, list, options, decisions, questions, report);
   keepWhatIsInDoubt(repository, decisions, options.force, questions);
   std::vector<Decision> of_extracts;
   for (const auto& [policy, snapshots] : classes) {
-    std::vector<Decision> extracts = applyRules(repository, list, policy, snapshots, options.is_retired, report);
+    std::vector<Decision> extracts = applyRules(repository, list, policy, snapshots, report);
     if (extracts.empty()) continue;
     heedDamage(repository, list.damage, snapshots, extracts, questions);
     askAboutFall(repository, extracts, snapshots.back(), options.force, questions);

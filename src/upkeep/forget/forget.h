@@ -21,7 +21,6 @@ struct ForgetOptions {
   std::function<bool(const ExtractParameters&)> extract;
   // The names of all heads, if the caller has read them. Then no other source's records are read.
   const std::set<std::string>* all_sources = nullptr;
-  bool is_retired = false;  // `source` gets no more snapshots, so its rules count from today
 };
 
 struct ForgetReport {

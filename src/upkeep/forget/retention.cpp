@@ -287,24 +287,6 @@ bool sharePeriod(Period period, const SnapshotInfo& one, const SnapshotInfo& oth
   return periodOf(period, one) == periodOf(period, other);
 }
 
-RetentionPolicy agedPolicy(RetentionPolicy policy, const SnapshotInfo& newest, Time now) {
-  constexpr int64_t kHourSeconds = 3600;
-  const Time since = countedTime(newest);
-  const int hours =
-      static_cast<int>(std::clamp<int64_t>((now.seconds - since.seconds) / kHourSeconds, 0, kMostAgeUnits));
-  for (size_t i = 0; i < kPeriods; ++i) {
-    if (Age& age = policy.within.at(i); age != Age{}) age.hours -= hours;
-    const auto period = static_cast<Period>(i);
-    uint64_t& count = policy.counts.at(i);
-    if (period == Period::kEach || count == kUnlimited) continue;
-    // The present one may not have had its night yet.
-    std::set<std::string> passed{periodOf(period, since), periodOf(period, now)};
-    for (int hour = 1; hour <= hours && count > 0; ++hour)
-      count -= passed.insert(periodOf(period, Time{since.seconds + hour * kHourSeconds})).second ? 1 : 0;
-  }
-  return policy;
-}
-
 std::vector<std::vector<std::string>> applyPolicy(const RetentionPolicy& policy,
                                                   const std::vector<SnapshotInfo>& snapshots, Time now,
                                                   Settled settled) {

@@ -38,9 +38,6 @@ struct RetentionPolicy {
 const char* periodName(Period period);
 bool sharePeriod(Period period, const SnapshotInfo& one, const SnapshotInfo& other);
 
-// For a retired source: what is left of the rules if every period since its `newest` snapshot had one too.
-RetentionPolicy agedPolicy(RetentionPolicy policy, const SnapshotInfo& newest, Time now);
-
 // Every project has been saved twice since then, so what had moved by then has been found.
 struct Settled {
   Time time;

@@ -241,7 +241,7 @@ bool Planner::mayGo(const Bundle& bundle, Step& step) {
 
 void Planner::planBundle(const Bundle& bundle, Step& step) {
   const std::string& key = bundle.entry.key;
-  if (roots_.pinned_runs.contains(runOfKey(key))) return step.count(kBytesPinned, bundle.entry.size);
+  if (roots_.pinned_runs.contains(runOfKey(key))) return;
   if (!mayGo(bundle, step)) return step.count(kBundlesToClear, bundle.uses.empty() || mayHoldErased(bundle) ? 1 : 0);
   if (bundle.uses.empty()) return step.put(kDead, key, encode(bundle.entry.size));
   Candidate candidate{.bundle = bundle.entry, .shelf = bundle.uses.front().shelf};

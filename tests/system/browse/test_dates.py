@@ -76,14 +76,3 @@ def test_a_run_past_midnight_stands_for_its_day_only_if_unbroken_and_alone(repo,
     restored = repo("restore", day, tmp_path / "out", "--json", env=zone)
     assert restored.summary["snapshot"] == (earlier if resumed or has_earlier else late)
     assert f"snapshot {late}" in restored.stderr and "may have later contents" in restored.stderr
-
-
-def test_yesterday_is_the_local_day_before(repo, tmp_path):
-    # In this zone it is about noon, so the day does not change during the test.
-    noon = {"TZ": f"NOON{time.gmtime().tm_hour - 12:+}"}
-    for age in ("48h", "24h", "1h"):
-        repo.backup(write(tmp_path / "tree/file", age.encode()).parent, "--time", age)
-    repo.backup(write(tmp_path / "other/file").parent)
-    assert repo("dump", f"yesterday:{tmp_path}/tree/file", env=noon).out == b"24h"
-    first = repo.json("snapshots")[0]["id"]
-    assert repo.json("diff", first, "yesterday", env=noon)[-1]["modified"] == 1

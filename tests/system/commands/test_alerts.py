@@ -83,39 +83,6 @@ def test_a_configured_source_that_is_saved_under_a_typed_name_is_not_missed(repo
     assert counts == ['sheaf_snapshots{source="typed"} 1']
 
 
-def test_a_store_that_is_nearly_full_fires(sheaf, expect, tmp_path):
-    start_site(sheaf, tmp_path)
-    sheaf("set", "capacity", sheaf("stats", "--json").summary["stored_bytes"] * 103 // 100)
-    expect(sheaf("metrics").stdout, "SheafStoreNearlyFull")
-
-
-def test_a_retired_source_raises_nothing(repo, expect, tmp_path):
-    home = write(tmp_path / "home/ann/file", b"x").parent.parent
-    repo.backup(home, "--name", "home", "--time", "20d")
-    repo("backup", tmp_path / "unmounted", "--name", "home", code=1)
-    repo("check")
-    repo("status", "--check", code=3)
-    tables = "".join(f"[[source]]\nname = '{name}'\npath = '{tmp_path / name}'\nretired = true\n"
-                     for name in ("home", "never-saved"))
-    config = ("-c", write(tmp_path / "site.toml", tables.encode()))
-    assert repo("status", "--check", "-q", *config).stdout == repo("projects", "-q", *config).stdout == ""
-    assert "late" not in repo("projects", "--source", "home", *config).stdout.replace("or later", "")
-    status = repo("status", *config).stdout
-    assert "home: it is retired" in status and "FAILED" not in status and "never-saved" not in status
-    assert "All is well" in repo("report", "-o", "-", *config).stdout
-    assert "LATE" not in repo("report", "latest", "-o", "-", *config).stdout
-    expect(repo("metrics", *config).stdout)
-
-
-def test_a_mass_change_fires(repo, expect, tmp_path):
-    for contents in (b"good", b"ruined"):
-        for number in range(100):
-            write(tmp_path / f"home/ann/{number}", contents)
-        repo.backup(tmp_path / "home")
-    repo("check")
-    expect(repo("metrics").stdout, "SheafMassChange")
-
-
 def test_old_contents_and_a_check_that_never_ran_fire(repo, expect, tmp_path):
     repo.backup(write(tmp_path / "home/file", b"x").parent, "--time", "2d")
     expect(repo("metrics").stdout, "SheafNoCompleteSnapshot", "SheafNeverChecked")

@@ -17,7 +17,6 @@ from selenium.webdriver.common.by import By
 from event_clock import on_clock
 from programs import BIN, Sheaf, run, simfs
 from runs.test_running import pause_with_a_shard
-from trees import write
 
 HOSTILE = [
     b"<img src=x onerror=document.title='hit'>", b"<script>document.title='hit'<", b"a&amp;b", b"\xff\x1b[31m\nx",
@@ -112,27 +111,6 @@ def browser(tmp_path):
 
 def cells(browser, selector):
     return [cell.get_attribute("textContent") for cell in browser.find_elements(By.CSS_SELECTOR, selector)]
-
-
-def test_the_page_of_all_sources_has_the_concerns_and_the_forgotten_nights(repo, browser, tmp_path):
-    tree = os.fsencode(tmp_path / "tree")
-    for name in HOSTILE:
-        os.makedirs(os.path.join(tree, name))
-    for days_ago in (3, 2, 1, 0):
-        write(tmp_path / "tree/stays/file", os.urandom(100_000))
-        for name in HOSTILE if days_ago == 0 else ():
-            os.rmdir(os.path.join(tree, name))
-        repo.backup(tmp_path / "tree", "--name", "home", "--time", f"{days_ago}d")
-    repo.backup(tmp_path / "tree", "--name", "lab")
-    repo("forget", "--source", "home", "--keep-last", 2)
-    repo("report", cwd=tmp_path)
-    browser.get((tmp_path / "sheaf-report.html").as_uri())
-    assert browser.title == "Sheaf: 1 thing needs attention"
-    assert cells(browser, "img, script, b") == ["home:"]
-    assert all(name.decode() in cells(browser, "#concerns li")[0] for name in HOSTILE[:3])
-    assert cells(browser, "#sources td:first-child") == ["home", "lab"]
-    changed = cells(browser, "[aria-label='Files rewritten or gone'] rect title")
-    assert [title.split(": ")[1] for title in changed] == ["0", "1", "1", "1", "0"]
 
 
 def test_hostile_names_stay_text_in_the_report(repo, browser, tmp_path):

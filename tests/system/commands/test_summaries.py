@@ -19,7 +19,6 @@ def test_a_source_that_is_long_overdue_is_told_in_days(repo, tmp_path):
     repo.backup(tmp_path / "tree", *ONE, "--time", "346h")
     said = repo("status").stdout
     assert "(14 days ago). 4 projects are late: see" in said
-    assert "No project is up to date" in repo("status", "--check", code=3).stdout
 
 
 def test_a_list_of_open_files_is_not_ignored_silently(repo, tmp_path):

@@ -146,16 +146,14 @@ def test_installed_units_run_the_program_of_their_tree(tree, tmp_path):
     write(tree / "bin/sheaf", b'#!/bin/sh\necho "$1"\n', 0o755)
     commands = [re.search("^ExecStart=(.*)", unit.read_text(), re.M)[1] for unit in sorted(units.glob("*.service"))]
     assert [run(*shlex.split(command.replace("$$", "$"))).stdout.split() for command in commands] == [
-        ["backup"], ["join"], ["lock"], ["metrics"], ["status"], ["mount"], ["backup"],
-        ["forget", "prune", "check", "verify"], ["copy"]]
+        ["backup"], ["lock"], ["backup"], ["forget", "prune", "check", "verify"], ["copy"]]
 
 
 def test_units_have_only_settings_that_systemd_239_takes(tree):
-    """Each is in its load-fragment-gperf.gperf.m4, or in that of a far older release.
+    """All but the far older User were looked up in its load-fragment-gperf.gperf.m4.
     It passes over OOMPolicy, and acts as `continue`."""
     known = """After Description Documentation Environment EnvironmentFile ExecStart KillSignal Nice OnCalendar
-               Persistent Type User WantedBy Wants ExecStartPre ExecStopPost Restart RestartSec
-               SuccessExitStatus""".split()
+               Persistent Type User WantedBy Wants""".split()
     text = "".join(unit.read_text() for unit in tree.glob("lib/systemd/system/*"))
     assert {line for line, key in re.findall(r"^((\w+)=.*)", text, re.M) if key not in known} == {"OOMPolicy=continue"}
 

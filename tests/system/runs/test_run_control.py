@@ -60,19 +60,6 @@ def test_a_repeated_command_undoes_no_limit(repo, source):
     assert repo.json("limit")[0]["greedy"] is False
 
 
-def test_limit_returns_a_run_to_the_default_pace(repo, source):
-    def pace(*options):
-        line = repo.json("limit", *options)[0]
-        return line["greedy"], line["no_greedy"]
-
-    stop_early(repo, "backup", source, "--greedy")
-    assert pace() == (True, False)
-    assert pace("--default-pace") == pace() == (False, False)
-    assert pace("--no-greedy") == (False, True)
-    repo("limit", "--default-pace", "--greedy", code=2)
-    assert pace("--default-pace") == pace() == (False, False)
-
-
 @hurried
 def test_a_dry_run_keeps_to_the_caps_and_the_deadline(repo, source):
     result = repo("backup", source, "--dry-run", "--max-ops", 10, "--stop-at", "3s", code=4)

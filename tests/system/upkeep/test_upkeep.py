@@ -69,9 +69,7 @@ def size_of(repo):
 
 
 def size_without_pack_tables(repo):
-    """And without prune's own record, which it writes after it has counted."""
-    paths = (path for path in objects(repo)
-             if "pack-" not in str(path.relative_to(repo.path)) and path.parent != repo.path / "prunes")
+    paths = (path for path in objects(repo) if "pack-" not in str(path.relative_to(repo.path)))
     return sum(path.stat().st_size for path in paths)
 
 
