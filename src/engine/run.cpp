@@ -16,9 +16,9 @@ constexpr size_t kMaxBytesInLedger = 16 * kKiB;
 // Raise a kind's revision whenever its runs' records change their encoding or their meaning: parameters, stages, tasks
 // or working tables. Raise them all if the engine's own do: checkpoints or frames.
 uint32_t revisionOf(std::string_view kind) {
-  constexpr uint32_t kOfOtherKinds = 6;
+  constexpr uint32_t kOfOtherKinds = 7;
   constexpr std::pair<std::string_view, uint32_t> kRevisions[] = {
-      {"backup", 7}, {"restore", 8}, {"erase", 7}, {"dry-erase", 7}, {"extract", 7}};
+      {"backup", 8}, {"restore", 9}, {"erase", 8}, {"dry-erase", 8}, {"extract", 8}};
   for (const auto& [name, revision] : kRevisions) {
     if (name == kind) return revision;
   }
