@@ -12,6 +12,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Callable
 
+from servers import free_port
+
 # Given a request's number and method: None passes it on. "lose" and "cut" pass it on too, and then
 # send none or half of the answer. A status and an S3 error code answer in the server's place,
 # and so do "page", with a web page and status 200, and "removed", which claims that a deletion is done.
@@ -31,7 +33,8 @@ class FaultyProxy(ThreadingHTTPServer):
     request_queue_size = 256
 
     def __init__(self, folder: Path, upstream: str, spoil: Spoil, host: str = "127.0.0.1") -> None:
-        super().__init__((host, 0), Handler)
+        # No other test gets its port, even once it has stopped.
+        super().__init__((host, free_port()), Handler)
         self.address = f"{host}:{self.server_port}"
         self.upstream = upstream
         self.spoil = spoil
@@ -41,7 +44,7 @@ class FaultyProxy(ThreadingHTTPServer):
         self.hidden: list[str] = []
         # Requests wait for as long as their paths hold any of these.
         self.held: list[str] = []
-        self.ever_held = 0
+        self.ever_held = False
         # The status with which it answers a conditional write in the server's place.
         self.answer_to_conditions: int | None = None
         self.before_write: Callable[[str], None] = lambda path: None
@@ -84,8 +87,8 @@ class Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         if self.command == "PUT":
             self.server.before_write(self.path)
-        self.server.ever_held += any(part in self.path for part in self.server.held)
         while any(part in self.path for part in self.server.held):
+            self.server.ever_held = True
             time.sleep(0.05)
         self.server.requests.append((self.command, self.path, {k.lower(): v for k, v in self.headers.items()}))
         fault = self.server.spoil(next(self.server.numbers), self.command)
