@@ -235,6 +235,7 @@ class Target {
   // Likewise, and whether the names by which the directory was found still lead from there to it.
   virtual bool leadsTo(const TargetObject& /*directory*/) { return true; }
   // Makes durable whatever this process has done so far. Once that has failed, or the mount has died, it always throws.
+  // Error(kUnavailable) if a server may have lost some of it: a new process does that work again.
   virtual void sync() = 0;
   // For a target that tries a dead server again by itself: the caller has other work, so a call should soon throw.
   virtual void limitRetries() {}

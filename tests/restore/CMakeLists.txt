@@ -1,1 +1,2 @@
-sheaf_test(restore sheaf_restore sheaf_test_support)
+sheaf_test(restore sheaf_restore sheaf_simfs sheaf_test_support)
+target_sources(restore_test PRIVATE ../simfs/virtual_cluster.cpp)

@@ -64,6 +64,9 @@ class MemoryTarget final : public Target {
     for (auto& [id, object] : after) object.data = synced_.contains(id) ? synced_.at(id).data : Data();
     return after;
   }
+  void loseData() {
+    for (auto& [id, object] : afterLosingOnlyData()) objects.at(id).data = std::move(object.data);
+  }
   ObjectId add(ObjectId parent, const Bytes& name, Object object) {
     const ObjectId id{kRoot.high, ++last_id_};
     objects[id] = std::move(object);

@@ -3,6 +3,32 @@
 #include "sim/target.h"
 
 namespace sheaf::sim {
+namespace {
+
+// What one process has of the target.
+class TargetClient final : public Target {
+ public:
+  TargetClient(MemoryTarget& target, const uint64_t& power_cuts)
+      : target_(target), power_cuts_(power_cuts), earlier_cuts_(power_cuts) {}
+
+  Habits habits() const override { return target_.habits(); }
+  Handle root() const override { return target_.root(); }
+  Throttle& throttle() override { return target_.throttle(); }
+  std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) override {
+    return target_.open(handle, type);
+  }
+  void sync() override {
+    target_.sync();
+    if (power_cuts_ != earlier_cuts_) fail(Fault::kUnavailable, "a server of the target has lost power");
+  }
+
+ private:
+  MemoryTarget& target_;
+  const uint64_t& power_cuts_;
+  uint64_t earlier_cuts_;
+};
+
+}  // namespace
 
 RestoreScene::RestoreScene(Simulation& simulation) : world_(simulation.world), cluster_(simulation.cluster) {
   simulation.nemesis.blackout = [this] {
@@ -21,6 +47,21 @@ RestoreParameters RestoreScene::prepared(const RestoreParameters& asked) {
   };
   while (!done) race({prepare, [this] { blackout_.wait(); }});
   return *done;
+}
+
+// Before any call, its data server or all its servers lose what was not synced, and the machines go on.
+void RestoreScene::drawPowerCuts() {
+  const uint64_t calls_between = uint64_t{4} << world_.below(9);
+  target_.before_call = [this, calls_between, most = world_.below(4)] {
+    visit(world_, kSource);
+    if (power_cuts_ == most || world_.below(calls_between) > 0) return;
+    ++power_cuts_;
+    const bool only_data = world_.chance(0.5);
+    only_data ? target_.loseData() : target_.losePower();
+    const char* event = only_data ? "power cut of the target's data" : "power cut of the target";
+    world_.trace("FAULT {}", event);
+    ++world_.seen[event];
+  };
 }
 
 void RestoreScene::play(const SnapshotInfo& snapshot, Archive& archive, bool is_cold, Group& jobs) {
@@ -51,13 +92,13 @@ void RestoreScene::play(const SnapshotInfo& snapshot, Archive& archive, bool is_
     archive.allowRecalls(parameters, target_);
     recalls.spawn([&] { archive.recall(parameters); });
   }
-  target_.before_call = [this] { visit(world_, kSource); };
+  drawPowerCuts();
   Group at_work;
   if (world_.chance(0.5)) at_work.spawn([&] { users.work(); });
   const Run run = cluster_.drive(
       jobs, kRestoreKind, encode(parameters), [this, parameters](auto& repository, ByteView, auto& services) {
         return makeRestoreProgram(repository, parameters, services,
-                                  [this] { return std::shared_ptr<Target>(&target_, [](Target*) {}); });
+                                  [this] { return std::make_shared<TargetClient>(target_, power_cuts_); });
       });
   at_work.wait();
   target_.losePower();

@@ -6,7 +6,7 @@
 
 namespace sheaf::sim {
 
-// One restore, to a target of a drawn kind with users at work, which loses power with the rest of the site.
+// One restore, to a target of a drawn kind with users at work, which loses power alone or with the rest of the site.
 class RestoreScene {
  public:
   explicit RestoreScene(Simulation& simulation);
@@ -16,11 +16,13 @@ class RestoreScene {
 
  private:
   RestoreParameters prepared(const RestoreParameters& asked);
+  void drawPowerCuts();
 
   World& world_;
   Cluster& cluster_;
   Signal blackout_;
   MemoryTarget target_;
+  uint64_t power_cuts_ = 0;  // of the target alone
 };
 
 }  // namespace sheaf::sim

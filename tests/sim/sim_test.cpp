@@ -187,6 +187,8 @@ TEST(Simulator, NightsKeepThePromises) {
                             "two prunes at once",
                             "prune beside a copy",
                             "drill",
+                            "power cut of the target",
+                            "power cut of the target's data",
                             "edit during a restore"}) {
     while (!seen.contains(event) && next < kNightSeeds) seen.merge(sweep(nightsWorkload, "nights", 1, next++));
     EXPECT_TRUE(seen.contains(event)) << event;

@@ -37,6 +37,15 @@ void VirtualCluster::start(size_t server) {
   yield();
 }
 
+void VirtualCluster::cutPower(size_t server) {
+  Channel channel({serverAddress(cluster_, server)}, {.network = this});
+  uint64_t& durable = durable_[server];
+  durable = std::max(durable, channel.ask<SyncState>(Plain<Op::kSync>{0}).durable);
+  kill(server);
+  std::filesystem::resize_file(journal(server), durable);
+  start(server);
+}
+
 std::unique_ptr<Client> VirtualCluster::newClient(Duration patience) {
   return std::make_unique<Client>(cluster_.metadata_servers[0], ClientOptions{patience, this});
 }

@@ -22,6 +22,8 @@ class VirtualCluster : public MemoryNetwork {
 
   // As kill -9 does: what is not in the journal's file is lost.
   void kill(size_t server) { running_[server].reset(); }
+  // It starts again with only what was synced.
+  void cutPower(size_t server);
   // Kills it first if it is running.
   void start(size_t server);
   std::unique_ptr<Client> newClient(Duration patience = 5s);
@@ -35,6 +37,7 @@ class VirtualCluster : public MemoryNetwork {
   ScratchPath scratch_;
   Cluster cluster_;
   std::map<size_t, std::optional<Group>> running_;
+  std::map<size_t, uint64_t> durable_;
 
  public:
   const Generator generator;

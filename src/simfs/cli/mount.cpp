@@ -37,9 +37,11 @@ int mount(const Options& options) {
   FuseSession session(Mount::operations(), point, "subtype=simfs,noatime,fsname=simfs://" + url.address);
   const CountersFile counters(point, cluster);
   if (fuse_daemonize(options.foreground ? 1 : 0) != 0) failSystem("cannot go into the background");
+  const auto lives = std::make_shared<Lives>();
   runOnThreads(options.threads, [&](unsigned) {
-    Client client(url.address,
-                  {.patience = kPatience, .note_round_trip = std::bind_front(&CountersFile::note, &counters)});
+    Client client(
+        url.address,
+        {.patience = kPatience, .note_round_trip = std::bind_front(&CountersFile::note, &counters), .lives = lives});
     Mount handlers(client, nodes);
     session.serve(&handlers);
   });

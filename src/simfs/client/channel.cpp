@@ -123,7 +123,8 @@ void Channel::converse() {
     // A change that was given up must not land when a cut heals, long after others have finished its work.
     stream->dropUndeliveredOnClose();
     if (window_ != nullptr) stream->timeArrivals();
-    greet(*stream, reader.emplace(*stream));
+    const uint64_t life = greet(*stream, reader.emplace(*stream));
+    if (peer_.filesystem != 0) options_.lives->note({peer_.server, life});
   });
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
   in_flight_ = 0;
@@ -136,11 +137,14 @@ void Channel::converse() {
   race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*stream, *reader); }, [this] { watch(); }});
 }
 
-void Channel::greet(Stream& stream, MessageReader& reader) const {
+uint64_t Channel::greet(Stream& stream, MessageReader& reader) const {
   Bytes message;
   beginMessage(message);
   Encoder(message).put(Hello{.client = identity_});
   endMessage(message, 0, 0, static_cast<uint8_t>(Op::kHello));
+  const size_t second = beginMessage(message);
+  Encoder(message).put(Plain<Op::kSync>{0});
+  endMessage(message, second, 0, static_cast<uint8_t>(Op::kSync));
   stream.write(message);
   Header header;
   ByteView body;
@@ -150,6 +154,10 @@ void Channel::greet(Stream& stream, MessageReader& reader) const {
   if (peer_.filesystem != 0 && (welcome.cluster.filesystem != peer_.filesystem || welcome.server != peer_.server)) {
     fail(Fault::kUnavailable, "a server of another filesystem, or with another index, has its address");
   }
+  while (!reader.next(header, body)) reader.fill();
+  Decoder in(body);
+  in.get<SyncState>();
+  return in.done() ? 0 : in.varint();
 }
 
 void Channel::sendRequests(Stream& stream) {

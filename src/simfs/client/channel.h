@@ -30,7 +30,6 @@ class Channel {
 
   const std::string& address() const { return peer_.address; }
   uint64_t requests() const { return end_; }
-  bool hasAnswered() const { return replies_ > 0; }
   void payFrom(Throttle& throttle, Meter meter) {
     throttle_ = &throttle;
     meter_ = meter;
@@ -90,7 +89,8 @@ class Channel {
 
   void run();
   void converse();
-  void greet(Stream& stream, MessageReader& reader) const;
+  // Returns the server's life, or 0 if it is of a release that does not tell.
+  uint64_t greet(Stream& stream, MessageReader& reader) const;
   // On a connection of its own, where no queue is in the way.
   bool isAlive() const;
   void failAll(const std::exception_ptr& failure);

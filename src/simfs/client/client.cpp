@@ -36,6 +36,18 @@ void readFound(ByteView reply, void* result) {
   if (!in.done()) in.get(inode);
 }
 
+struct ChangeReply {
+  Inode* made;
+  Lives& lives;
+};
+
+void readChange(ByteView reply, void* result) {
+  const auto& [made, lives] = *static_cast<ChangeReply*>(result);
+  Decoder in(reply);
+  if (made != nullptr) in.get(*made);
+  while (!in.done()) lives.note(in.get<ServerLife>());
+}
+
 Errno checkName(ByteView name) { return name.size() > kMaxNameBytes ? ENAMETOOLONG : 0; }
 
 }  // namespace
@@ -44,7 +56,7 @@ Client::Client(const std::string& address, const ClientOptions& options)
     : Client(Channel({address}, options).ask<Welcome>(Hello{}), options) {}
 
 Client::Client(Welcome welcome, const ClientOptions& options)
-    : cluster_(std::move(welcome.cluster)), settings_(std::move(welcome.settings)) {
+    : cluster_(std::move(welcome.cluster)), settings_(std::move(welcome.settings)), lives_(options.lives) {
   if (cluster_.metadata_servers.empty() || cluster_.data_servers.empty()) Decoder::malformed();
   const auto traffic = std::make_shared<Traffic>();
   for (const auto* servers : {&cluster_.metadata_servers, &cluster_.data_servers}) {
@@ -184,6 +196,14 @@ Errno Client::truncate(const File& file, uint64_t size, bool keep_mtime) {
   return once(*this, [&](Batch& batch) { batch.truncate(file, size, keep_mtime); });
 }
 
+template <typename Request>
+Errno Client::change(Channel& coordinator, const Request& request, Inode* made) {
+  ChangeReply reply{made, *lives_};
+  Batch batch;
+  batch.send(coordinator, request, readChange, &reply);
+  return batch.wait();
+}
+
 Errno Client::create(Id directory, ByteView name, const Attributes& attributes, bool set_mtime, Access access,
                      File& made, Id fence) {
   if (const Errno error = checkName(name)) return error;
@@ -192,7 +212,7 @@ Errno Client::create(Id directory, ByteView name, const Attributes& attributes, 
   made.access = attributes.type == FileType::kRegular ? access : Access::kRead;
   const Create request{directory, name, encoded, set_mtime, made.access == Access::kWrite, fence};
   Inode& inode = made;
-  const Errno error = serverOfName(directory, name).call(request, inode);
+  const Errno error = change(serverOfName(directory, name), request, &inode);
   if (error != 0 || made.attributes.type != FileType::kUnknown) return error;
   // The answer to a request that had to be sent again has only the id, and the object may be gone by now.
   const Id id = made.id;
@@ -202,17 +222,17 @@ Errno Client::create(Id directory, ByteView name, const Attributes& attributes, 
 
 Errno Client::link(Id id, Id directory, ByteView name) {
   if (const Errno error = checkName(name)) return error;
-  return serverOfName(directory, name).call(Link{id, directory, name});
+  return change(serverOfName(directory, name), Link{id, directory, name});
 }
 
 Errno Client::unlink(Id directory, ByteView name, Id fence) {
   if (const Errno error = checkName(name)) return error;
-  return serverOfName(directory, name).call(Unlink{directory, name, fence});
+  return change(serverOfName(directory, name), Unlink{directory, name, fence});
 }
 
 Errno Client::rename(const Rename& request) {
   if (checkName(request.old_name) != 0 || checkName(request.name) != 0) return ENAMETOOLONG;
-  return serverOfName(request.directory, request.name).call(request);
+  return change(serverOfName(request.directory, request.name), request);
 }
 
 Errno Client::rename(Id old_directory, ByteView old_name, Id directory, ByteView name, bool replace) {
@@ -233,19 +253,19 @@ Errno Client::setAttributes(Id id, const AttributeChange& change) {
     if (inode.attributes.type == FileType::kRegular) batch.forgetMtime(inode);
     if (const Errno error = batch.wait()) return error;
   }
-  return metadataServer(id).call(SetAttributes{id, change});
+  return this->change(metadataServer(id), SetAttributes{id, change});
 }
 
 Errno Client::setXattr(Id id, ByteView name, std::optional<ByteView> value) {
   if (name.size() > kMaxNameBytes) return ERANGE;
   if (value && value->size() > kMaxXattrBytes) return E2BIG;
-  return metadataServer(id).call(SetXattr{id, name, value});
+  return change(metadataServer(id), SetXattr{id, name, value});
 }
 
 void Client::sync() {
-  parallelFor(channels_.size(), channels_.size(), [this](size_t server) {
-    Channel& channel = *channels_[server];
-    if (!channel.hasAnswered()) return;
+  const std::vector<uint32_t> servers = lives_->servers();
+  parallelFor(servers.size(), channels_.size(), [&](size_t i) {
+    Channel& channel = *channels_.at(servers[i]);
     auto state = channel.ask<SyncState>(Plain<Op::kSync>{UINT64_MAX});
     for (const uint64_t goal = state.written; state.durable < std::min(goal, state.written);) {
       sleepFor(kSyncPoll);

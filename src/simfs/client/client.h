@@ -13,6 +13,7 @@
 #include "base/fiber.h"
 #include "base/network.h"
 #include "base/throttle.h"
+#include "simfs/client/lives.h"
 #include "simfs/client/settings.h"
 
 namespace sheaf::simfs {
@@ -49,6 +50,8 @@ struct ClientOptions {
   std::function<Duration()> longest_wait = [] { return Duration::max(); };
   // Told of each request that a server has worked on. Servers are counted from the first metadata server.
   std::function<void(uint32_t server, Duration)> note_round_trip;
+  // Clients that share it sync one another's changes.
+  std::shared_ptr<Lives> lives = std::make_shared<Lives>();
 };
 
 struct Rename;
@@ -121,8 +124,10 @@ class Client {
   Errno setAttributes(Id id, const AttributeChange& change);
   // No value removes it, or gives ENODATA.
   Errno setXattr(Id id, ByteView name, std::optional<ByteView> value);
-  // Makes all changes so far safe against a loss of power. They survive a killed server anyway.
+  // Makes what the servers hold now safe against a loss of power. Changes survive a killed server anyway. It vouches
+  // for an earlier answer only if endedLives() is then still what it was before that request.
   void sync();
+  uint64_t endedLives() const { return lives_->ended(); }
 
   // The change log of one metadata server. ENOTSUP: it keeps none. ENOENT: no such registration.
   // ERANGE: that part has been cleared, or lies beyond the end.
@@ -151,10 +156,14 @@ class Client {
   Channel& dataServer(uint32_t server);
   Channel& logServer(uint32_t server);
   Errno rename(const Rename& request);
+  // A change that may span metadata servers. `made` is for a create.
+  template <typename Request>
+  Errno change(Channel& coordinator, const Request& request, Inode* made = nullptr);
 
   Cluster cluster_;
   Settings settings_;
   Throttle throttle_;
+  std::shared_ptr<Lives> lives_;
   std::vector<std::unique_ptr<Channel>> channels_;
 };
 

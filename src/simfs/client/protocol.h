@@ -55,7 +55,7 @@ enum class Op : uint8_t {
   kGetData,
   kSeekData,
   kRead,
-  // Changes, whose bodies start with a Once.
+  // Changes, whose bodies start with a Once. A reply ends with a ServerLife for each other server that took part.
   kChangeData,
   kOpenForWriting,
   kCloseAfterWriting,
@@ -117,7 +117,8 @@ struct SetSettings {
   Settings settings;
 };
 
-// The reply to kSync, which starts a sync and does not wait for it.
+// The reply to kSync, which starts a sync up to its offset and does not wait for it. The server's life follows. A
+// client asks for that after each kHello, since older clients would refuse a longer Welcome.
 struct SyncState {
   uint64_t written = 0;
   uint64_t durable = 0;

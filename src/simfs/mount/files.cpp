@@ -12,13 +12,13 @@ Access accessOf(const fuse_file_info* info) {
   return (info->flags & O_ACCMODE) == O_RDONLY ? Access::kRead : Access::kWrite;
 }
 
+}  // namespace
+
 // The kernel holds the file until its release.
-void handOver(File file, fuse_file_info* info) {
-  info->fh = reinterpret_cast<uint64_t>(std::make_unique<File>(std::move(file)).release());
+void Mount::handOver(File file, fuse_file_info* info) {
+  info->fh = reinterpret_cast<uint64_t>(std::make_unique<OpenFile>(std::move(file), client_.endedLives()).release());
   info->direct_io = 1;
 }
-
-}  // namespace
 
 uint64_t Mount::sizeOf(const File& file) {
   DataState data;
@@ -68,7 +68,8 @@ void Mount::read(fuse_req_t request, Node, size_t size, off_t offset, fuse_file_
   fuse_reply_buf(request, bytes.data(), bytes.size());
 }
 
-void Mount::write(fuse_req_t request, Node, const char* bytes, size_t size, off_t offset, fuse_file_info* info) {
+void Mount::write(fuse_req_t request, Node node, const char* bytes, size_t size, off_t offset, fuse_file_info* info) {
+  const auto change = changing(node);
   const File& file = fileOf(info);
   // The kernel's idea of the end misses what other clients have appended.
   require(client_.write(file, (info->flags & O_APPEND) != 0 ? sizeOf(file) : offset, {bytes, size}));
@@ -101,13 +102,35 @@ void Mount::seek(fuse_req_t request, Node, off_t offset, int whence, fuse_file_i
   fuse_reply_lseek(request, static_cast<off_t>(whence == SEEK_DATA ? found : nextHole(file, offset, data.size)));
 }
 
-void Mount::sync(fuse_req_t request, Node, int, fuse_file_info*) {
+// As on Linux's own filesystems, changes that may have been lost are reported once.
+Errno Mount::syncNode(Node node) {
+  const std::optional<uint64_t> unsynced = nodes_.takeUnsynced(node);
+  absl::Cleanup put_back = [&] {
+    if (unsynced) nodes_.noteChange(node, *unsynced);
+  };
   client_.sync();
-  fuse_reply_err(request, 0);
+  std::move(put_back).Cancel();
+  return unsynced && *unsynced != client_.endedLives() ? EIO : 0;
+}
+
+// Each writer hears of it.
+void Mount::syncFile(fuse_req_t request, Node node, int, fuse_file_info* info) {
+  const Errno error = syncNode(node);
+  OpenFile& file = fileOf(info);
+  const uint64_t ended = client_.endedLives();
+  fuse_reply_err(request, file.ended_lives.exchange(ended) != ended && file.access == Access::kWrite ? EIO : error);
+}
+
+// A program that begins again after such a failure must not meet the same loss in one directory after another.
+void Mount::syncDirectory(fuse_req_t request, Node node, int, fuse_file_info* info) {
+  const Errno error = syncNode(node);
+  const uint64_t ended = client_.endedLives();
+  const bool is_news = error != 0 && (nodes_.isFirstToHear(ended) || directoryOf(info).ended_lives != ended);
+  fuse_reply_err(request, is_news ? error : 0);
 }
 
 void Mount::release(fuse_req_t request, Node, fuse_file_info* info) {
-  const std::unique_ptr<File> file(&fileOf(info));
+  const std::unique_ptr<OpenFile> file(&fileOf(info));
   fuse_reply_err(request, isKernelsOwn(info) ? 0 : client_.close(*file));
 }
 

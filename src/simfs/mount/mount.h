@@ -3,6 +3,7 @@
 // simfs through FUSE. The kernel is told to cache no names, attributes or bytes, so every call goes to the servers.
 // They charge what a Lustre client would have had to ask (client/cached.h).
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include "fuse/session.h"
@@ -27,7 +28,19 @@ class Mount {
 
   Channel& serverWith(Id id) { return client_.channel(serverOf(id) % client_.cluster().metadata_servers.size()); }
 
+  // For as long as a handler changes the node. It is noted at both ends, since an fsync may come in between.
+  [[nodiscard]] auto changing(Node node) {
+    const auto note = [this, node, ended = client_.endedLives()] { nodes_.noteChange(node, ended); };
+    note();
+    return absl::Cleanup(note);
+  }
+
   // names.cpp
+  struct OpenDirectory {
+    Page page;
+    uint64_t ended_lives = 0;  // as of its open
+  };
+  static OpenDirectory& directoryOf(const fuse_file_info* info) { return *reinterpret_cast<OpenDirectory*>(info->fh); }
   struct stat statOf(Inode inode);
   fuse_entry_param entryOf(const Inode& inode);
   Errno fetchInode(Id id, Inode& inode);
@@ -49,7 +62,12 @@ class Mount {
   void releaseDirectory(fuse_req_t request, Node node, fuse_file_info* info);
 
   // files.cpp
-  static File& fileOf(const fuse_file_info* info) { return *reinterpret_cast<File*>(info->fh); }
+  struct OpenFile : File {
+    std::atomic<uint64_t> ended_lives;  // as of its open, or its last fsync
+  };
+  static OpenFile& fileOf(const fuse_file_info* info) { return *reinterpret_cast<OpenFile*>(info->fh); }
+  void handOver(File file, fuse_file_info* info);
+  Errno syncNode(Node node);
   // FUSE opens a file anew to ask for its project id, which no Lustre client does, so that open is not passed on. It
   // lacks the O_LARGEFILE that the kernel adds to a program's.
   static bool isKernelsOwn(const fuse_file_info* info) { return info->flags == O_RDONLY; }
@@ -61,7 +79,8 @@ class Mount {
   void read(fuse_req_t request, Node node, size_t size, off_t offset, fuse_file_info* info);
   void write(fuse_req_t request, Node node, const char* bytes, size_t size, off_t offset, fuse_file_info* info);
   void seek(fuse_req_t request, Node node, off_t offset, int whence, fuse_file_info* info);
-  void sync(fuse_req_t request, Node node, int data_only, fuse_file_info* info);
+  void syncFile(fuse_req_t request, Node node, int data_only, fuse_file_info* info);
+  void syncDirectory(fuse_req_t request, Node node, int data_only, fuse_file_info* info);
   void release(fuse_req_t request, Node node, fuse_file_info* info);
 
   // xattrs.cpp

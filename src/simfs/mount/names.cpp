@@ -46,11 +46,11 @@ fuse_lowlevel_ops Mount::operations() {
           .read = kFuseHandler<&Mount::read>,
           .write = kFuseHandler<&Mount::write>,
           .release = kFuseHandler<&Mount::release>,
-          .fsync = kFuseHandler<&Mount::sync>,
+          .fsync = kFuseHandler<&Mount::syncFile>,
           .opendir = kFuseHandler<&Mount::openDirectory>,
           .readdir = kFuseHandler<&Mount::readDirectory>,
           .releasedir = kFuseHandler<&Mount::releaseDirectory>,
-          .fsyncdir = kFuseHandler<&Mount::sync>,
+          .fsyncdir = kFuseHandler<&Mount::syncDirectory>,
           .setxattr = kFuseHandler<&Mount::setXattr>,
           .getxattr = kFuseHandler<&Mount::getXattr>,
           .listxattr = kFuseHandler<&Mount::listXattrs>,
@@ -127,6 +127,7 @@ void Mount::getAttributes(fuse_req_t request, Node node, fuse_file_info* info) {
 }
 
 void Mount::setAttributes(fuse_req_t request, Node node, struct stat* wanted, int fields, fuse_file_info* info) {
+  const auto noted = changing(node);
   const Id id = nodes_.idOf(node);
   const auto asked = [fields](int field) { return (fields & field) != 0; };
   if (asked(FUSE_SET_ATTR_SIZE)) truncate(id, wanted->st_size, info);
@@ -148,6 +149,7 @@ void Mount::readLink(fuse_req_t request, Node node) {
 }
 
 File Mount::make(fuse_req_t request, Node parent, const char* name, mode_t mode, Attributes attributes, Access access) {
+  const auto change = changing(parent);
   attributes.type = typeOf(mode);
   attributes.mode = mode & 07777;
   attributes.uid = fuse_req_ctx(request)->uid;
@@ -175,6 +177,7 @@ void Mount::makeSymlink(fuse_req_t request, const char* target, Node parent, con
 }
 
 void Mount::link(fuse_req_t request, Node node, Node parent, const char* name) {
+  const auto change = changing(parent);
   const Id id = nodes_.idOf(node);
   nodes_.takeUnopened(id);
   require(client_.link(id, nodes_.idOf(parent), name));
@@ -183,11 +186,14 @@ void Mount::link(fuse_req_t request, Node node, Node parent, const char* name) {
 }
 
 void Mount::unlink(fuse_req_t request, Node parent, const char* name) {
+  const auto change = changing(parent);
   fuse_reply_err(request, client_.unlink(nodes_.idOf(parent), name));
 }
 
 void Mount::rename(fuse_req_t request, Node parent, const char* name, Node new_parent, const char* new_name,
                    unsigned flags) {
+  const auto departure = changing(parent);
+  const auto arrival = changing(new_parent);
   const Id from = nodes_.idOf(parent);
   const Id to = nodes_.idOf(new_parent);
   if (flags == RENAME_EXCHANGE) return void(fuse_reply_err(request, client_.exchange(from, name, to, new_name)));
@@ -200,13 +206,13 @@ void Mount::openDirectory(fuse_req_t request, Node node, fuse_file_info* info) {
   const Id id = nodes_.idOf(node);
   const Errno error = isKernelsOwn(info) ? 0 : serverWith(id).call(Plain<Op::kOpen>{id});
   require(error == ENOENT ? ESTALE : error);
-  auto page = std::make_unique<Page>();
-  info->fh = reinterpret_cast<uint64_t>(page.get());
-  if (fuse_reply_open(request, info) == 0) std::ignore = page.release();
+  auto opened = std::make_unique<OpenDirectory>(Page(), client_.endedLives());
+  info->fh = reinterpret_cast<uint64_t>(opened.get());
+  if (fuse_reply_open(request, info) == 0) std::ignore = opened.release();
 }
 
 void Mount::readDirectory(fuse_req_t request, Node node, size_t size, off_t offset, fuse_file_info* info) {
-  Page& page = *reinterpret_cast<Page*>(info->fh);
+  Page& page = directoryOf(info).page;
   auto next =
       std::ranges::find(page.entries, offset, [](const ListedEntry& entry) { return offsetOf(entry.next_cookie); });
   const bool continues = offset != 0 && next != page.entries.end();
@@ -235,7 +241,7 @@ void Mount::readDirectory(fuse_req_t request, Node node, size_t size, off_t offs
 }
 
 void Mount::releaseDirectory(fuse_req_t request, Node node, fuse_file_info* info) {
-  const std::unique_ptr<Page> page(reinterpret_cast<Page*>(info->fh));
+  const std::unique_ptr<OpenDirectory> opened(&directoryOf(info));
   const Id id = nodes_.idOf(node);
   fuse_reply_err(request, isKernelsOwn(info) ? 0 : serverWith(id).call(Plain<Op::kClose>{id}));
 }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <optional>
 
@@ -42,8 +44,23 @@ class Nodes {
     const std::scoped_lock lock(mutex_);
     remade_[node] = id;
   }
+  // `ended_lives` is Client::endedLives() from before the change.
+  void noteChange(uint64_t node, uint64_t ended_lives) {
+    const std::scoped_lock lock(mutex_);
+    uint64_t& first = unsynced_.try_emplace(node, ended_lives).first->second;
+    first = std::min(first, ended_lives);
+  }
+  // That number for its first change since the last call, if there was any.
+  std::optional<uint64_t> takeUnsynced(uint64_t node) {
+    const std::scoped_lock lock(mutex_);
+    auto taken = unsynced_.extract(node);
+    return taken ? std::optional(taken.mapped()) : std::nullopt;
+  }
+  // Whether no fsync has yet failed for a directory since that many lives had ended.
+  bool isFirstToHear(uint64_t ended_lives) { return reported_lives_.exchange(ended_lives) != ended_lives; }
   void forget(uint64_t node) {
     const std::scoped_lock lock(mutex_);
+    unsynced_.erase(node);
     remade_.erase(node);
     unopened_.erase(node);
   }
@@ -56,6 +73,8 @@ class Nodes {
   std::mutex mutex_;
   absl::flat_hash_map<Id, Name> unopened_;
   absl::flat_hash_map<uint64_t, Id> remade_;
+  absl::flat_hash_map<uint64_t, uint64_t> unsynced_;
+  std::atomic<uint64_t> reported_lives_ = 0;
 };
 
 }  // namespace sheaf::simfs

@@ -104,6 +104,7 @@ void Mount::listXattrs(fuse_req_t request, Node node, size_t size) {
 }
 
 void Mount::setXattr(fuse_req_t request, Node node, const char* name, const char* value, size_t size, int flags) {
+  const auto change = changing(node);
   if (ByteView(name) == kSimfsLayoutXattr) {
     setLayout(node, {value, size});
   } else if (name == kProjectXattr) {
@@ -121,6 +122,7 @@ void Mount::setXattr(fuse_req_t request, Node node, const char* name, const char
 }
 
 void Mount::removeXattr(fuse_req_t request, Node node, const char* name) {
+  const auto change = changing(node);
   const Id id = nodes_.idOf(node);
   if (ByteView(name) == kSimfsLayoutXattr) {
     require(client_.setAttributes(id, {.layout = Layout{}}));
@@ -177,6 +179,7 @@ void Mount::control(fuse_req_t request, Node node, unsigned command, void*, fuse
     return;
   }
   require(command == FS_IOC_FSSETXATTR && input_size == sizeof(fsxattr) ? 0 : ENOTTY);
+  const auto change = changing(node);
   require(client_.setAttributes(id, {.project = static_cast<const fsxattr*>(input)->fsx_projid}));
   fuse_reply_ioctl(request, 0, nullptr, 0);
 }

@@ -99,7 +99,10 @@ Errno Plan::create(const Create& request) {
   if (attributes.link_target.size() > kMaxLinkTargetBytes) return ENAMETOOLONG;
   if (const Errno error = checkXattrs(attributes.xattrs)) return error;
   if (const Errno error = checkFence(request.fence)) return error;
-  if (const Errno error = getFreeName(request.directory, request.name)) return error;
+  Id replaced = 0;
+  if (const Errno error =
+          getFreeName(request.directory, request.name, type == FileType::kDirectory ? &replaced : nullptr))
+    return error;
   const bool stays_here = attributes.layout.native == kOnParentsServer;
   if (const Errno error = layOut(request, attributes)) return error;
   attributes.mode &= kModeBits;
@@ -118,7 +121,7 @@ Errno Plan::create(const Create& request) {
     made.id = makeId(*serial_, true, home_.server);
   }
   subject = made.id;
-  putName(request.directory, request.name, {made.id, type}, 0);
+  putName(request.directory, request.name, {made.id, type}, replaced);
   records.push_back({Record::kCreate, time_, made.id, request.directory, Bytes(request.name)});
   if (request.open) records.push_back({Record::kOpen, time_, made.id});
   putInode(std::move(made));
@@ -139,7 +142,8 @@ Errno Plan::link(const Link& request) {
 
 Errno Plan::dropLink(Id id) {
   Sight object;
-  if (const Errno error = getInode(id, object)) return error;
+  // A name that a loss of power has left without its object can still be removed.
+  if (const Errno error = getInode(id, object)) return error == ENOENT ? 0 : error;
   if (object.inode.attributes.type == FileType::kDirectory && !object.empty) return ENOTEMPTY;
   --object.inode.attributes.links;
   putInode(std::move(object.inode));

@@ -6,8 +6,6 @@
 namespace sheaf::simfs {
 namespace {
 
-constexpr size_t kMaxChangesUnderWay = 4096;
-
 // The reply to a change that is being made.
 void describePlan(Op op, Plan& plan, Bytes& out) {
   if (op != Op::kCreate) return;
@@ -22,6 +20,7 @@ void describePlan(Op op, Plan& plan, Bytes& out) {
 Errno MetadataServer::makeChange(Request& request, Bytes& out) {
   const std::pair key(request.client, request.once.number);
   if (under_way_.contains(key)) return EAGAIN;
+  reserveIds();
   Plan plan({names_, locks_, config_.shape, config_.server, counters_}, seconds());
   const Errno error = plan.run(request.op, request.body);
   if (error == 0 && plan.remote.empty()) {
@@ -54,10 +53,11 @@ void MetadataServer::coordinate(Request& request, Plan& plan) {
   const ChangeId change{config_.server, next_change_++};
   undecided_.insert(change.number);
   std::map<uint32_t, Prepare> parts;
+  std::vector<ServerLife> lives;
   Errno error = 0;
   const bool reached = tolerate(Fault::kUnavailable, [&] {
     error = fetch(change, request, plan, parts);
-    if (error == 0) error = prepare(request, plan, parts, change);
+    if (error == 0) error = prepare(request, plan, parts, change, lives);
   });
   if (!reached) error = EAGAIN;
 
@@ -66,6 +66,7 @@ void MetadataServer::coordinate(Request& request, Plan& plan) {
   if (error == 0) {
     outcome.stamp = commit(request, plan);
     describePlan(request.op, plan, reply);
+    for (const ServerLife& life : lives) Encoder(reply).put(life);
     decided_[change.number] = outcome.stamp;
     journal_.add(Note::kDecided, outcome.stamp, change.number);
     journal_.flush();
@@ -94,18 +95,21 @@ Errno MetadataServer::fetch(ChangeId change, const Request& request, Plan& plan,
 }
 
 // Returns 0 only with the plan freshly run, and nothing waited for since.
-Errno MetadataServer::prepare(const Request& request, Plan& plan, std::map<uint32_t, Prepare>& parts, ChangeId change) {
+Errno MetadataServer::prepare(const Request& request, Plan& plan, std::map<uint32_t, Prepare>& parts, ChangeId change,
+                              std::vector<ServerLife>& lives) {
   const Bytes promised = encode(plan.remote);
   for (const auto& [server, effects] : plan.remote) parts[server].effects = effects;
-  std::vector<Stamp> clocks(parts.size());
+  std::map<uint32_t, Prepared> replies;
   Batch batch;
-  Stamp* clock = clocks.data();
   for (auto& [server, part] : parts) {
     part.change = change;
-    batch.send(*peers_[server], part, Channel::readReply<Stamp>, clock++);
+    batch.send(*peers_[server], part, Channel::readReply<Prepared>, &replies[server]);
   }
   if (const Errno error = batch.wait()) return error;
-  for (const Stamp stamp : clocks) witness(stamp);
+  for (const auto& [server, reply] : replies) {
+    witness(reply.stamp);
+    lives.push_back({server, reply.life});
+  }
   const Errno error = plan.run(request.op, request.body);
   return error == Plan::kNeedsPeer || (error == 0 && encode(plan.remote) != promised) ? EAGAIN : error;
 }

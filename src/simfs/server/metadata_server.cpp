@@ -15,7 +15,7 @@ std::unique_ptr<Server> makeMetadataServer(const State& state, const Config& con
 }
 
 MetadataServer::MetadataServer(const State& state, const Config& config, Network& network)
-    : Server(state, config), names_(generator_, config.server), counters_{.data_server = config.server} {
+    : Server(state, config), names_(generator_, config.server), counters_{ids_.end(), config.server} {
   for (const std::string& address : config.cluster.metadata_servers) {
     const Channel::Peer peer{address, config.cluster.filesystem, static_cast<uint32_t>(peers_.size())};
     peers_.push_back(std::make_unique<Channel>(peer, ClientOptions{kPeerPatience, &network}));
@@ -24,6 +24,7 @@ MetadataServer::MetadataServer(const State& state, const Config& config, Network
 
 void MetadataServer::start(Group& fibers) {
   fibers_ = &fibers;
+  reserveIds();
   fibers.spawn([this] { resolveOldHolds(); });
 }
 

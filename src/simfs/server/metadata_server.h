@@ -5,6 +5,7 @@
 #include "simfs/client/channel.h"
 #include "simfs/server/change_log.h"
 #include "simfs/server/client_caches.h"
+#include "simfs/server/id_reserve.h"
 #include "simfs/server/plan.h"
 #include "simfs/server/server.h"
 
@@ -15,6 +16,8 @@ class MetadataServer : public Server {
   MetadataServer(const State& state, const Config& config, Network& network);
 
  private:
+  static constexpr size_t kMaxChangesUnderWay = 4096;
+
   // metadata_server.cpp: requests that change nothing, and the state.
   Errno handle(Request& request, Bytes& out) override;
   Errno describeChange(Op op, Id id, Bytes& out) override;
@@ -32,13 +35,16 @@ class MetadataServer : public Server {
   Errno list(const List& request, Bytes& out) const;
   Errno serveLog(const LogRequest& request, Bytes& out);
   void apply(const Effects& effects, Stamp stamp);
+  // Each change that is under way may yet take one.
+  void reserveIds() { ids_.extendTo(counters_.objects + kMaxChangesUnderWay + 1); }
 
   // coordinator.cpp: changes.
   Errno makeChange(Request& request, Bytes& out);
   Stamp commit(Request& request, const Plan& plan);
   void coordinate(Request& request, Plan& plan);
   Errno fetch(ChangeId change, const Request& request, Plan& plan, std::map<uint32_t, Prepare>& parts);
-  Errno prepare(const Request& request, Plan& plan, std::map<uint32_t, Prepare>& parts, ChangeId change);
+  Errno prepare(const Request& request, Plan& plan, std::map<uint32_t, Prepare>& parts, ChangeId change,
+                std::vector<ServerLife>& lives);
 
   // participant.cpp: parts of changes that other servers coordinate.
   Errno servePeer(Request& request, Bytes& out);
@@ -49,6 +55,7 @@ class MetadataServer : public Server {
   Locks locks_;
   ChangeLog log_;
   ClientCaches caches_;
+  IdReserve ids_{state_};
   Plan::Counters counters_;
   std::vector<std::unique_ptr<Channel>> peers_;
   Group* fibers_ = nullptr;

@@ -31,7 +31,7 @@ Errno MetadataServer::servePeer(Request& request, Bytes& out) {
       const Stamp stamp = nextStamp();
       journal_.add(Note::kPrepared, stamp, asked);
       locks_.prepare(std::move(asked), stamp);
-      Encoder(out).put(stamp);
+      Encoder(out).put(Prepared{stamp, journal_.life()});
       return 0;
     }
     case Op::kFinish:

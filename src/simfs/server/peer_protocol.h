@@ -43,12 +43,17 @@ struct Sight {
   bool empty = false;  // of a directory's stripe
 };
 
-// The reply is a stamp that the change must come after. EDEADLK: the locks were lost in a restart.
+// The reply is a Prepared. EDEADLK: the locks were lost in a restart.
 struct Prepare {
   static constexpr Op kOp = Op::kPrepare;
   ChangeId change;
   std::vector<LockKey> locks;
   Effects effects;
+};
+
+struct Prepared {
+  Stamp stamp = 0;  // the change must come after it
+  uint64_t life = 0;
 };
 
 struct Finish {

@@ -66,10 +66,15 @@ Errno Plan::getName(Id directory, ByteView name, Entry& entry) {
   return error;
 }
 
-Errno Plan::getFreeName(Id directory, ByteView name) {
+Errno Plan::getFreeName(Id directory, ByteView name, Id* dangling) {
   Entry entry;
   if (const Errno error = getName(directory, name, entry)) return error;
-  return entry.id == 0 ? 0 : EEXIST;
+  if (entry.id == 0) return 0;
+  if (dangling == nullptr || entry.type != FileType::kDirectory || !wasCreated(entry.id)) return EEXIST;
+  *dangling = entry.id;
+  Sight sight;
+  const Errno error = getInode(entry.id, sight);
+  return error == ENOENT ? 0 : error == 0 ? EEXIST : error;
 }
 
 Errno Plan::getInode(Id id, Sight& sight) {

@@ -188,6 +188,7 @@ Errno Server::control(Request& request, Bytes& out) {
       wanted_durable_ = std::max(wanted_durable_, std::min(valueOf(request.body), journal_.flushed()));
       sync_wanted_.notifyOne();
       reply.put(SyncState{journal_.flushed(), durable_});
+      reply.put(journal_.life());
       return 0;
     case Op::kGetLastOpens:
       reply.put(lastOpens(std::chrono::seconds(static_cast<uint32_t>(valueOf(request.body)))));

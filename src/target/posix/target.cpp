@@ -150,7 +150,11 @@ class PosixTarget final : public Target {
       // The errors of a mount that has died are no fault of the names that met them.
       if (struct statvfs about{}; ::fstatvfs(root_.fd(), &about) != 0 && errno != ENOSYS) refuseErrno();
     });
-    if (!outcome.ok()) failSystem("cannot sync the target " + mounts_.options.location, outcome.error);
+    if (outcome.ok()) return;
+    const std::string what = "cannot sync the target " + mounts_.options.location;
+    // As when a server has lost power. What it took was not reported yet, and so is done again.
+    if (outcome.error == EIO) fail(Fault::kAway, "{}: {}", what, std::generic_category().message(EIO));
+    failSystem(what, outcome.error);
   }
 
  private:
