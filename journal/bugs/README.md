@@ -195,6 +195,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A run kept the wrong deadline, or none](engine/a-run-kept-the-wrong-deadline.md)
 - [A run that an earlier build had left open was called malformed](engine/a-run-of-an-earlier-build.md)
 - [One warning could make a slow source give way](engine/a-warning-taken-for-a-dead-server.md)
+- [An outage heaped up a walk's tasks](engine/an-outage-heaped-up-a-walks-tasks.md)
+- [Windows that opened, and work that passed none](engine/windows-that-opened.md)
 - [An outage heaped up the rolling rescan's checks](engine/an-outage-heaped-up-the-rescans-checks.md)
 - [A joining machine saved the wrong owner](engine/an-owner-that-only-a-joiner-saw.md)
 - [Caps that hold](engine/caps-that-hold.md)

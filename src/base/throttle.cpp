@@ -103,7 +103,7 @@ void Throttle::grant(const Credit& credit) {
 
 std::optional<WindowShare> Throttle::shareOf(Meter meter) const {
   if (!shares_) return std::nullopt;
-  return meter < shares_->size() ? (*shares_)[meter] : WindowShare{.requests = kFirstShare, .holds = !greedy_};
+  return meter < shares_->size() ? (*shares_)[meter] : WindowShare{.requests = kFirstShare};
 }
 
 Window& Throttle::window(Meter meter) {
@@ -114,9 +114,8 @@ Window& Throttle::window(Meter meter) {
   return windows_[meter];
 }
 
-void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares, bool greedy) {
+void Throttle::shareWindows(std::optional<std::vector<WindowShare>> shares) {
   shares_ = std::move(shares);
-  greedy_ = greedy;
   if (!readsCounters()) counters_.reset();
   for (Meter meter = 0; meter < windows_.size(); ++meter) windows_[meter].setShare(shareOf(meter));
 }

@@ -64,8 +64,12 @@ class Throttle {
   // metadata server's.
   Window& window(Meter meter);
   // By meter. Without any, as at first, no window holds anything back.
-  // If the run is `greedy`, one holds nothing back until its share says so.
-  void shareWindows(std::optional<std::vector<WindowShare>> shares, bool greedy = false);
+  void shareWindows(std::optional<std::vector<WindowShare>> shares);
+  // Lifts the caps and the windows, once nobody is left to deal credit and shares.
+  void release() {
+    cap(/*requests=*/false, /*bytes=*/false);
+    shareWindows(std::nullopt);
+  }
   // Where to get the counters of the mount, if the lead asks this process for them.
   void countBy(std::function<ClientCounters()> read) { read_counters_ = std::move(read); }
   // The servers that lag behind another.
@@ -100,7 +104,6 @@ class Throttle {
   std::deque<Purse> purses_;
   std::deque<Window> windows_;
   std::optional<std::vector<WindowShare>> shares_;
-  bool greedy_ = false;
   std::function<ClientCounters()> read_counters_;
   std::optional<ClientCounters> counters_;
   Instant counters_read_at_;

@@ -76,11 +76,11 @@ Delays Window::takeDelays() {
   return std::exchange(delays_, {.own = delays_.own});
 }
 
-// Those are overdue that have been out for one or two such spans. A dip is longer than a round trip.
+// Those are overdue that have been out for one or two such spans. A dip is longer than a round trip. Calls that only
+// stand in a long queue must not make way, or their successors would keep it long.
 void Window::findOverdue(Instant time) {
-  if (time - last_look_ <
-      std::max<Duration>(kLeastPatience, 4 * static_cast<int64_t>(share_->dip_slices) * kWindowTick))
-    return;
+  const Duration dip = static_cast<int64_t>(share_->dip_slices) * kWindowTick;
+  if (time - last_look_ < std::max<Duration>({kLeastPatience, 4 * dip, 4 * call_time_})) return;
   look_before_ = std::exchange(last_look_, time);
   overdue_ += aging_;
   aging_ = in_flight_ - overdue_;
@@ -103,7 +103,7 @@ void Window::takeTurn(Instant time) {
 
 size_t Window::awaitRoom(size_t wanted) {
   used_at_ = now();
-  if (!holds()) return wanted;
+  if (!limited()) return wanted;
   if (waiting_ == 0 && used_at_ >= turn_ends_) takeTurn(used_at_);
   if (waiting_ == 0 && hasRoom(wanted)) return wanted;
   ++waiting_;
@@ -113,7 +113,7 @@ size_t Window::awaitRoom(size_t wanted) {
     held_at_ = used_at_ = now();
   };
   const Budget::Lease first = queue_.take();
-  while (holds()) {
+  while (limited()) {
     const Instant time = now();
     findOverdue(time);
     while (time >= turn_ends_) takeTurn(time);
@@ -125,7 +125,7 @@ size_t Window::awaitRoom(size_t wanted) {
 
 bool Window::lagsBehind(uint64_t width) const {
   constexpr uint64_t kFactor = 3;
-  return holds() && width > kFactor * share_->requests && (waiting_ > 0 || now() - held_at_ <= kInUse);
+  return limited() && width > kFactor * share_->requests && (waiting_ > 0 || now() - held_at_ <= kInUse);
 }
 
 bool Window::isSilent() const {
@@ -140,7 +140,7 @@ std::optional<Duration> Window::callTime() const {
 bool Window::stalls(Duration quickest) const {
   constexpr Duration kSlowCall = 100ms;
   constexpr int kFactor = 10;
-  return holds() && (isSilent() || (waiting_ > 0 && call_time_ > std::max(kSlowCall, kFactor * quickest)));
+  return limited() && (isSilent() || (waiting_ > 0 && call_time_ > std::max(kSlowCall, kFactor * quickest)));
 }
 
 void Window::note(DelayKind kind, uint64_t count, double microseconds, Instant time) {
@@ -150,8 +150,9 @@ void Window::note(DelayKind kind, uint64_t count, double microseconds, Instant t
 }
 
 void Window::noteAnswered(Instant sent, Instant heard, Duration delay, double weight) {
-  size_t& of_its_age = sent < look_before_ ? overdue_ : aging_;
-  if (sent < last_look_ && of_its_age > 0) --of_its_age;
+  // One that left at the instant of a look may have been counted by it, and must not stay so.
+  size_t& of_its_age = sent <= look_before_ ? overdue_ : aging_;
+  if (sent <= last_look_ && of_its_age > 0) --of_its_age;
   noteLost(1);
   traceLatency(delays_.own == DelayKind::kData ? Activity::kDataRequest : Activity::kMetadataRequest, delay);
   heard_at_ = heard;

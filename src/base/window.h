@@ -69,7 +69,6 @@ struct WindowShare {
   uint64_t walkers = 1;
   uint64_t rank = 0;
   uint64_t dip_slices = 0;  // with none it has no dips
-  bool holds = true;        // if not, delays are only measured
   bool reads_counters = false;
 
   // From the lead to a job, `rank` is the first of so many that the job gives out. Other walkers get `newcomers`.
@@ -94,11 +93,10 @@ class Window {
 
   // Waits until at least one of `wanted` requests may leave, and returns how many. Callers are served in order.
   size_t awaitRoom(size_t wanted);
-  bool hasRoom(size_t wanted) const { return !holds() || counted() + wanted <= limit_; }
-  bool holds() const { return share_ && share_->holds; }
+  bool hasRoom(size_t wanted) const { return !limited() || counted() + wanted <= limit_; }
   DelayKind kind() const { return delays_.own; }
-  // The requests of its share: none until it is used, and any number unless it holds.
-  uint64_t width() const { return used_at_ == Instant() ? 0 : holds() ? share_->requests : UINT64_MAX; }
+  // The requests of its share: none until it is used, and any number if it has no share.
+  uint64_t width() const { return used_at_ == Instant() ? 0 : limited() ? share_->requests : UINT64_MAX; }
   // Whether this one keeps requests waiting, while another of that width takes several times as many.
   bool lagsBehind(uint64_t width) const;
   // How long its requests have lately taken. Nothing if it has had none, or its server has stopped answering.

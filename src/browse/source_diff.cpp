@@ -84,6 +84,7 @@ class SourceDiffWorker final : public Worker {
         linked_(scratch, std::move(linked)) {}
 
   size_t width() const override { return kWidth; }
+  Throttle* throttle() override { return &source_.throttle(); }
 
   void run(const Task& task, Step& step) override {
     const auto kind = static_cast<TaskKind>(task.kind);

@@ -74,6 +74,8 @@ void DelayGauge::raiseLeast(double seconds) { least_ *= std::pow(kRiseOfLeast, s
 
 void DelayGauge::acceptDelay() { accepted_ = std::max(accepted_, std::min(latest_, lasting_) / 2); }
 
+void DelayGauge::doubtDelay(double seconds) { accepted_ /= std::pow(kRiseOfLeast, seconds); }
+
 double DelayGauge::tail() const { return std::exp(kDeviationsOfTail * std::hypot(jitter_, spread_)); }
 
 // A queue that stands delays the quick requests too, so it is they that count: one deviation below the mean.

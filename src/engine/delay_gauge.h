@@ -21,6 +21,8 @@ class DelayGauge {
   // For a window that holds nobody back, and for one that is too small to make a queue: the least delay was too low.
   void raiseLeast(double seconds);
   void acceptDelay();
+  // That fades while the run has many requests out, since their queue would keep the delay up after its cause has gone.
+  void doubtDelay(double seconds);
 
   bool hasRead() const { return readings_ > 0; }
   Instant readAt() const { return read_at_; }

@@ -1,5 +1,6 @@
 #include "engine/local.h"
 
+#include "engine/local_caps.h"
 #include "engine/output.h"
 #include "table/buffered_sink.h"
 #include "table/lists.h"
@@ -48,13 +49,15 @@ Results runTasks(Output& output, std::vector<Task> queue, Store& store) {
   return results;
 }
 
-Results runStage(Program& program, Stage& stage, Services& services, Store& store) {
+Results runStage(Program& program, Stage& stage, Services& services, Store& store, const Limits* limits) {
   std::vector<Task> tasks = std::exchange(stage.tasks, {});
   Results results;
   race({[&] {
           SharedBufferPool none;
           Output output(program, stage, services, none);
-          results = runTasks(output, std::move(tasks), store);
+          const auto work = [&] { results = runTasks(output, std::move(tasks), store); };
+          Throttle* throttle = limits != nullptr ? output.worker().throttle() : nullptr;
+          throttle != nullptr ? race({[&] { holdToLimits(*throttle, *limits); }, work}) : work();
         },
         [&] {
           if (stage.background_tasks != BackgroundTasks::kSent) program.accompany(stage);
@@ -73,7 +76,7 @@ struct SentBackgroundTasks {
 
 }  // namespace
 
-Stage runLocally(Program& program, Stage start, Services& services, Store& store, Costs* costs) {
+Stage runLocally(Program& program, Stage start, Services& services, Store& store, Costs* costs, const Limits* limits) {
   CostMeter meter;
   const auto charge = [&](std::string_view name) {
     if (costs != nullptr) meter.charge(costOf(*costs, name));
@@ -94,7 +97,7 @@ Stage runLocally(Program& program, Stage start, Services& services, Store& store
     // run.
     if (background_tasks && !background_tasks->results &&
         (stage.background_tasks == BackgroundTasks::kAwaited || randomNumber() % kBackgroundOdds == 0)) {
-      background_tasks->results = runStage(program, background_tasks->stage, services, store);
+      background_tasks->results = runStage(program, background_tasks->stage, services, store, limits);
       charge(program.rowOf(background_tasks->stage));
     }
     Results results;
@@ -102,7 +105,7 @@ Stage runLocally(Program& program, Stage start, Services& services, Store& store
       results = background_tasks.value().results.value();
       stage.background_tasks = BackgroundTasks::kNone;
     } else if (!stage.tasks.empty()) {
-      results = runStage(program, stage, services, store);
+      results = runStage(program, stage, services, store, limits);
     }
     addTables(stage.tables, results.tables);
     addCounters(stage.counters, results.counters);

@@ -1,5 +1,7 @@
 #include "engine/local_caps.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "engine/allowance.h"
 
 namespace sheaf {
@@ -9,6 +11,8 @@ void holdToLimits(Throttle& throttle, const Limits& limits) {
   Account account;
   std::vector<WindowControl> windows;
   throttle.cap(limits.operations_per_second > 0, limits.bytes_per_second > 0);
+  throttle.shareWindows(std::vector<WindowShare>());
+  const absl::Cleanup release = [&] { throttle.release(); };
   race({[&] {
           while (true) {
             const CreditRequest request = throttle.nextRequest();
@@ -23,7 +27,6 @@ void holdToLimits(Throttle& throttle, const Limits& limits) {
           }
         },
         [&] {
-          if (limits.greed == Greed::kGreedy) Signal().wait();
           for (;; sleepFor(throttle.untilReport())) {
             std::vector<Delays> delays = throttle.takeDelays();
             windows.resize(std::max(windows.size(), delays.size()));

@@ -71,10 +71,7 @@ TaskRunner::TaskRunner(DaemonConnection& daemon, Program& program, Services& ser
 
 // Nobody fetches credit until the next runner runs.
 TaskRunner::~TaskRunner() {
-  if (Throttle* throttle = output_.worker().throttle()) {
-    throttle->cap(/*requests=*/false, /*bytes=*/false);
-    throttle->shareWindows(std::nullopt);
-  }
+  if (Throttle* throttle = output_.worker().throttle()) throttle->release();
 }
 
 void TaskRunner::obey(WalkerOrder order) {
@@ -91,7 +88,7 @@ void TaskRunner::obey(WalkerOrder order) {
   if (Throttle* throttle = output_.worker().throttle()) {
     throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);
     throttle->grant(order.credit);
-    throttle->shareWindows(std::move(order.windows), order.limits.greed == Greed::kGreedy);
+    throttle->shareWindows(std::move(order.windows));
   }
   changed_.notifyAll();
   output_.filled().notifyAll();
@@ -174,7 +171,10 @@ void TaskRunner::shareIfAsked() {
   }
   share_ = false;
   keep_until_ = now() + kWalkerKeepsWork;
-  for (const Entry& entry : std::span(leaving_).subspan(before)) waiting_bytes_ -= entry.bytes();
+  for (const Entry& entry : std::span(leaving_).subspan(before)) {
+    waiting_bytes_ -= entry.bytes();
+    dropFailure(entry);
+  }
 }
 
 // The tasks that the daemon knows are the oldest, and so hold most of the work.
@@ -188,6 +188,7 @@ bool TaskRunner::shareKnown() {
     if (!known(entry) || index++ % 2 != 0) return false;
     returned_.push_back(entry.held.number);
     waiting_bytes_ -= entry.bytes();
+    dropFailure(entry);
     return true;
   });
   returning_.notifyAll();
@@ -223,6 +224,13 @@ void TaskRunner::defer(Entry entry) {
   deferred_.push_back(std::move(entry));
 }
 
+// For a task that has ended or leaves.
+void TaskRunner::dropFailure(const Entry& entry) {
+  if (!entry.has_failed) return;
+  failed_bytes_ -= entry.bytes();
+  --failed_tasks_;
+}
+
 bool TaskRunner::isFull() const { return waiting_bytes_ > kMostWaitingBytes; }
 
 // Makes the next task the newest. False if none may start.
@@ -231,6 +239,7 @@ bool TaskRunner::isFull() const { return waiting_bytes_ > kMostWaitingBytes; }
 // than half the mean size. Sizes go wherever tasks go, unlike a memory of what has failed. Some task is always large
 // enough, unless most of the bytes wait for a server that is down.
 bool TaskRunner::chooseNext() {
+  if (failed_bytes_ > kMostWaitingBytes) return passSpawners();
   if (!isFull()) return passLaggards();
   const size_t least = waiting_bytes_ / (queue_.size() + deferred_.size()) / 2;
   const auto is_large = [least](const Entry& entry) { return entry.bytes() >= least; };
@@ -238,6 +247,20 @@ bool TaskRunner::chooseNext() {
   if (found == queue_.rend()) return false;
   std::rotate(queue_.rbegin(), found, found + 1);
   return true;
+}
+
+// What fails may be no larger than what spawns it. So once the failed tasks alone fill the walker, it starts no task
+// that makes more. Only the larger of the failed ones may, since some of them must be tried to find that the outage is
+// over.
+bool TaskRunner::passSpawners() {
+  const size_t least = failed_bytes_ / failed_tasks_ / 2;
+  for (size_t left = queue_.size(); left > 0; --left) {
+    const Entry& entry = queue_.back();
+    if (!spawning_kinds_[entry.held.task.kind] || (entry.has_failed && entry.bytes() >= least)) return true;
+    queue_.push_front(std::move(queue_.back()));
+    queue_.pop_back();
+  }
+  return false;
 }
 
 // All waiting calls would gather at the slowest server, and leave no room for the others' work. So it gets a new task
@@ -307,9 +330,11 @@ void TaskRunner::runTask(Running::iterator entry) {
   try {
     if (daemon_.setup.isolating) report(entry->held.number);
     begun = true;
-    for (Task& task : output_.run(entry->held.task, entry->held.salvage, &daemon_.tasks_run)) {
-      enqueue({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
-    }
+    std::vector<Task> spawned = output_.run(entry->held.task, entry->held.salvage, &daemon_.tasks_run);
+    const size_t waited = waiting_bytes_;
+    for (Task& task : spawned) enqueue({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
+    if (waiting_bytes_ - waited > bytes) spawning_kinds_.set(entry->held.task.kind);
+    dropFailure(*entry);
     if (entry->reported) finished_.push_back(entry->held.number);
     if (entry->has_failed) daemon_.outages->noteAnswer();
     unreported_ = true;
@@ -317,7 +342,10 @@ void TaskRunner::runTask(Running::iterator entry) {
     // A report that has failed is lost, and no later one could stand for it.
     if (!begun || error.fault() != Fault::kUnavailable) failure_ = std::current_exception();
     unreachable_ = Failure{error.fault(), error.what()};
-    entry->has_failed = true;
+    if (!std::exchange(entry->has_failed, true)) {
+      failed_bytes_ += bytes;
+      ++failed_tasks_;
+    }
     // If the worker can no longer sync, the next report ends this walker. Its successor has nothing on that server.
     unreported_ = true;
     if (deferred_.empty()) retry_at_ = now() + kRetryPause;

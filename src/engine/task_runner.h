@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <list>
 
@@ -46,7 +47,7 @@ class TaskRunner {
     Instant started;
     bool is_late = false;  // it runs, and does not count against the width
 
-    size_t bytes() const { return held.task.state.size(); }
+    size_t bytes() const { return sizeof(Entry) + held.task.state.size(); }
   };
   using Running = std::list<Entry>;
 
@@ -58,8 +59,10 @@ class TaskRunner {
   bool canStart() const;
   void enqueue(Entry entry);
   void defer(Entry entry);
+  void dropFailure(const Entry& entry);
   bool isFull() const;
   bool chooseNext();
+  bool passSpawners();
   bool passLaggards();
   void passStalledServers();
   size_t extraWidth() const;
@@ -93,6 +96,9 @@ class TaskRunner {
   size_t stalled_calls_ = 0;
   size_t running_bytes_ = 0;
   size_t waiting_bytes_ = 0;  // of `queue_` and `deferred_`
+  size_t failed_bytes_ = 0;   // of the tasks that have failed here, also while they are tried again
+  size_t failed_tasks_ = 0;
+  std::bitset<256> spawning_kinds_;  // of which a task has spawned more than it held
   size_t sending_bytes_ = 0;
 
   bool share_ = false;

@@ -46,6 +46,7 @@ constexpr double kLargestWindow = 1e7;
 // So few requests make no queue as high as the ceiling.
 constexpr double kLeastWindowAtCeiling = 32;
 constexpr Duration kQueueDrains = 500ms;
+constexpr double kRoundTripsToDrain = 3;
 // Walkers that hold shares without using them would one day all use them at once. So a window grows to at most so many
 // times what is in flight.
 constexpr double kMostUnused = 4;
@@ -135,8 +136,10 @@ double WindowControl::harmlessWindow(DelayKind kind) const {
   return terms_.pace != Pace::kGreedy && steers(kind) ? peak_rate_ * (aimOf(kind) - baseOf(kind)) : 0;
 }
 
-// Far more than the window is in flight while walkers still go by their first shares.
+// Far more than the window is in flight while walkers still go by their first shares. A new lead first hears of the
+// last one's queue, and would take that for the least delay.
 bool WindowControl::mayGrow() const {
+  if (toSeconds(now() - first_read_at_ - terms_.lag) < kRoundTripsToDrain * held_for_) return false;
   const double used = std::max(in_flight_, rate_ * kUsualFloor) * static_cast<double>(terms_.walkers);
   return terms_.held_back > 0 && window_ * static_cast<double>(terms_.held_back) < kMostUnused * used &&
          in_flight_ < 2 * window_;
@@ -144,7 +147,7 @@ bool WindowControl::mayGrow() const {
 
 // Whether there is news of a kind that steers.
 bool WindowControl::readGauges() {
-  if (is_open_ || std::max(window_, in_flight_ / 2) > kLeastWindowAtCeiling) was_wide_at_ = now();
+  if (std::max(window_, in_flight_ / 2) > kLeastWindowAtCeiling) was_wide_at_ = now();
   bool has_news = false;
   for (const DelayKind kind : kAllKinds) {
     DelayGauge& of = gauge(kind);
@@ -152,14 +155,15 @@ bool WindowControl::readGauges() {
     const std::optional<double> seconds = of.read();
     if (!seconds) continue;
     if (kind == own_) {
+      if (is_first) first_read_at_ = now();
       smooth(held_for_, busy_ / std::max(answers_, 1.0), is_first ? 1 : 8);
       smooth(rate_, std::exchange(answers_, 0) / *seconds, 4);
       peak_rate_ = std::max(rate_, peak_rate_ * std::exp(-*seconds / toSeconds(kPeakRateFades)));
       smooth(in_flight_, std::exchange(busy_, 0) / *seconds, 4);
     }
     // A least that is too high would never show while the run fills the queue up to it.
-    if (terms_.held_back == 0 && !is_open_) of.raiseLeast(*seconds);
-    if (now() - was_wide_at_ > kQueueDrains) of.acceptDelay();
+    if (terms_.held_back == 0) of.raiseLeast(*seconds);
+    now() - was_wide_at_ > kQueueDrains ? of.acceptDelay() : of.doubtDelay(*seconds);
     smooth(rooms_.at(static_cast<size_t>(kind)), roomOf(kind), is_first ? 1 : 8);
     has_news |= steers(kind);
   }
@@ -172,7 +176,7 @@ void WindowControl::cutLongQueue() {
     const double height = gauge(kind).usual() / gauge(kind).ceiling();
     if (height < 2 || (kind != own_ && !steers(kind))) continue;
     const double fitting = std::max(in_flight_ / height, kLeastWindowAtCeiling);  // by Little's law
-    window_ = std::exchange(is_open_, false) ? fitting : std::min(window_, fitting);
+    window_ = std::min(window_, fitting);
   }
 }
 
@@ -239,25 +243,21 @@ void WindowControl::fitTimes() {
 }
 
 void WindowControl::tick(const Terms& terms) {
-  const bool was_greedy = std::exchange(terms_, terms).pace == Pace::kGreedy;
-  const bool is_greedy = terms.pace == Pace::kGreedy;
-  if (was_greedy && !is_greedy && is_open_) window_ = std::max(in_flight_, kLeastWindowAtCeiling);
-  if (was_greedy != is_greedy) std::tie(is_open_, brake_) = std::pair(is_greedy, 1.0);
+  terms_ = terms;
   if (terms.walkers == 0) {
     for (DelayGauge& each : gauges_) each.dropFresh();
     busy_ = answers_ = 0;
   } else if (readGauges()) {
     cutLongQueue();
-    if (!is_open_) steer();
+    steer();
   }
   endDip();
-  if (is_greedy) deepest_cut_ = kLeastWindowAtCeiling;
+  if (terms.pace == Pace::kGreedy) deepest_cut_ = kLeastWindowAtCeiling;
   window_ = std::clamp(window_, kLeastWindow, kLargestWindow);
   fitTimes();
 }
 
 WindowShare WindowControl::share(size_t walkers, size_t all) const {
-  if (is_open_) return {.holds = false};
   double window = window_ * brake_;
   if (terms_.most_rate > 0 && terms_.pace != Pace::kGreedy && own_ != DelayKind::kData)
     window =

@@ -80,9 +80,9 @@ class WindowControl {
   double deepest_cut_ = 8;          // until the next dip
   double uncut_window_ = 16;        // when it last had room
   double stride_ = kLongestStride;  // by how much the window has grown with hardly a cut, as a logarithm
-  bool is_open_ = false;            // a greedy window holds nothing back until a queue has shown
   std::array<DelayGauge, kKinds> gauges_;
   std::array<double, kKinds> rooms_{};  // over the last readings; see roomOf()
+  Instant first_read_at_;
   Instant steered_at_;
   Instant was_wide_at_;  // enough for a queue as high as the ceiling
   Instant congested_until_;

@@ -50,7 +50,6 @@ void WindowSplit::tick(const WindowShare& window, Duration time, size_t stage_wa
 bool WindowSplit::sparesStage() const { return has_background_tasks_ && now() - kHoldMemory > held_back_at_; }
 
 WindowShare WindowSplit::scaled(WindowShare share, double part) {
-  if (!share.holds) return share;
   for (uint64_t* requests : {&share.requests, &share.newcomers})
     *requests = static_cast<uint64_t>(static_cast<double>(*requests) * part);
   // However short a turn is, it lets a whole piece go.

@@ -3,6 +3,7 @@
 #include "base/process.h"
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "engine/local_caps.h"
 #include "repository/holds.h"
 #include "restore/approach.h"
 #include "restore/entering.h"
@@ -69,7 +70,10 @@ class RestoreRun {
     std::vector<Bytes> paths;
     if (parameters_.selective) request_.for_each_path([&](ByteView path) { paths.emplace_back(path); });
     const std::shared_ptr<SnapshotReader> snapshot = request_.open_snapshot(parameters_.snapshot);
-    previewRestore(repository_, *snapshot, parameters_, target_.get(), std::move(paths), visit);
+    const auto preview = [&] {
+      previewRestore(repository_, *snapshot, parameters_, target_.get(), std::move(paths), visit);
+    };
+    target_ ? race({[&] { holdToLimits(target_->throttle(), request_.limits.over({})); }, preview}) : preview();
   }
 
   // Nothing if it has no verdict to give, as when the same small restore has been begun by another command.

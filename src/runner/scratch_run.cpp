@@ -131,7 +131,8 @@ RunReport ScratchRun::driveInMemory() {
   const std::unique_ptr<Program> program = factory(run.kind, run.parameters, services);
   Stage last;
   Costs costs;
-  const auto work = [&] { last = runLocally(*program, start_, services, workspace().store, &costs); };
+  const Limits limits = request_.limits.over({});
+  const auto work = [&] { last = runLocally(*program, start_, services, workspace().store, &costs, &limits); };
   std::optional<std::string> stopped;
   try {
     stopped = unlessStopped(caller_, stop_at_, kOvertime, work);

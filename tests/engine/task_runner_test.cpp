@@ -44,7 +44,9 @@ class Calling final : public Program {
   Duration slow_refuses_for{};
   Duration spawned_fail_for{};
   std::optional<Meter> spawning;  // each task for this server spawns a large one for the slow
-  size_t most_spawned = 0;        // that waited at once
+  size_t spawned_bytes = kLargeTaskBytes;
+  size_t spawned_each = 1;
+  size_t most_spawned = 0;  // that waited at once
   std::vector<Meter> answered;
   size_t most_at_slow = 0;
 
@@ -66,8 +68,9 @@ class Calling final : public Program {
       program.answered.push_back(server);
       if (task.kind == kSpawned) --spawned;
       if (task.kind == kSpawned || server != program.spawning) return;
-      step.spawn(makeTask(kSpawned, Bytes(kLargeTaskBytes, 'x')));
-      program.most_spawned = std::max(program.most_spawned, ++spawned);
+      for (size_t i = 0; i < program.spawned_each; ++i)
+        step.spawn(makeTask(kSpawned, Bytes(program.spawned_bytes, 'x')));
+      program.most_spawned = std::max(program.most_spawned, spawned += program.spawned_each);
     }
 
     Calling& program;
@@ -98,11 +101,14 @@ void runInTurn(Calling& program, std::vector<WindowShare> windows) {
   });
 }
 
-WindowShare shareOf(uint64_t requests) { return {.requests = requests * static_cast<uint64_t>(WindowShare::kUnit)}; }
+constexpr WindowShare shareOf(uint64_t requests) {
+  return {.requests = requests * static_cast<uint64_t>(WindowShare::kUnit)};
+}
+constexpr WindowShare kWide = shareOf(1000);
 
 TEST(TaskRunner, PassesOverTheTasksOfAServerThatLagsAndDoesThemLater) {
   Calling program;
-  runInTurn(program, {{}, shareOf(1), {.holds = false}});
+  runInTurn(program, {{}, shareOf(1), kWide});
   ASSERT_EQ(program.answered.size(), 2 * kTasksOfEach);
   const auto early = std::span(program.answered).first(kTasksOfEach + kTasksOfEach / 2);
   EXPECT_EQ(std::ranges::count(early, kQuick), kTasksOfEach);
@@ -113,7 +119,7 @@ TEST(TaskRunner, LargeTasksDoNotHeapUpForAServerThatLagsOrIsDown) {
     Calling program;
     program.spawning = kQuick;
     program.slow_refuses_for = is_down ? 30s : 0s;
-    runInTurn(program, {{}, is_down ? WindowShare{.holds = false} : shareOf(1), {.holds = false}});
+    runInTurn(program, {{}, is_down ? kWide : shareOf(1), kWide});
     EXPECT_EQ(program.answered.size(), 3 * kTasksOfEach) << is_down;
     EXPECT_LE(program.most_spawned * kLargeTaskBytes, 8 * kMiB + 2 * program.width * kLargeTaskBytes) << is_down;
   }
@@ -124,9 +130,26 @@ TEST(TaskRunner, LargeTasksDoNotHeapUpWhileOneServerLagsAndAnotherIsDown) {
   Calling program;
   program.spawning = kSlow;
   program.spawned_fail_for = 30s;
-  runInTurn(program, {{}, shareOf(1), {.holds = false}});
+  runInTurn(program, {{}, shareOf(1), kWide});
   EXPECT_EQ(program.answered.size(), 3 * kTasksOfEach);
   EXPECT_LE(program.most_spawned * kLargeTaskBytes, 8 * kMiB + 2 * program.width * kLargeTaskBytes);
+}
+
+// As in a walk while a metadata server is down: what fails is no larger than what spawns it.
+TEST(TaskRunner, TasksOfAnySizeDoNotHeapUpForAServerThatIsDown) {
+  for (const auto& [bytes, each] : {std::pair(32 * kKiB, 8UL), std::pair(size_t{0}, 512UL)}) {
+    Calling program;
+    program.spawning = kQuick;
+    program.padding = program.spawned_bytes = bytes;
+    program.spawned_each = each;
+    program.spawned_fail_for = 500ms;
+    program.width = 8;
+    program.slow_call = 0s;
+    runInTurn(program, {{}, kWide, kWide});
+    EXPECT_EQ(program.answered.size(), (2 + each) * kTasksOfEach) << bytes;
+    constexpr size_t kLeastMemoryOfATask = 100;
+    EXPECT_LE(program.most_spawned, 8 * kMiB / (bytes + kLeastMemoryOfATask) + 2 * program.width * each) << bytes;
+  }
 }
 
 TEST(TaskRunner, SmallTasksGoOnInALongQueueWhileALargeOneWaitsForItsServer) {
@@ -134,7 +157,7 @@ TEST(TaskRunner, SmallTasksGoOnInALongQueueWhileALargeOneWaitsForItsServer) {
   program.spawned_fail_for = 24h;
   program.padding = 32 * kKiB;
   program.first = makeTask(kSpawned, Bytes(kLargeTaskBytes, 'x'));
-  runInTurn(program, {{}, {.holds = false}, {.holds = false}});
+  runInTurn(program, {{}, kWide, kWide});
   EXPECT_EQ(program.answered.size(), 2 * kTasksOfEach);
 }
 

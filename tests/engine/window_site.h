@@ -40,6 +40,9 @@ struct Scene {
   // From the users' arrival on:
   int slowdown = 1;
   Duration sickness{};  // as `gusts`, but mostly long: the server's host has lost its cores
+  Duration slowdown_lasts = 24h;
+  std::optional<Pace> later_pace;
+  bool changes_lead = false;
   size_t hung_calls = 0;
   Duration store{};  // a walker waits so long after each request
   Duration warm_up = 4s;
@@ -49,8 +52,10 @@ struct Scene {
 
 struct Seen {
   Duration users_p99{};
-  double share = 0;   // of what the users leave
-  double window = 0;  // at the end
+  double share = 0;           // of what the users leave
+  double window = 0;          // at the end
+  size_t most_in_flight = 0;  // of the runs' requests, from the very start
+  size_t last_in_flight = 0;
 };
 
 inline double uniform() { return static_cast<double>(randomNumber() >> 11) * 0x1p-53; }
@@ -68,7 +73,7 @@ class Site {
       for (Walker& walker : run.walkers) {
         walker.end.notify = [] {};
         run.relay.add(walker.end);
-        walker.throttle.shareWindows(std::vector<WindowShare>(), scene_.pace == Pace::kGreedy);
+        walker.throttle.shareWindows(std::vector<WindowShare>());
         if (scene_.mounted && scene_.has_counters) walker.throttle.countBy([this] { return counters_; });
         fibers.spawn([&run, &walker] { report(run, walker); });
         for (size_t i = 0; i < 1 + scene_.wanted / scene_.walkers; ++i) fibers.spawn([this, &walker] { work(walker); });
@@ -89,6 +94,9 @@ class Site {
     if (scene_.surges) fibers.spawn([this] { useServer(); });
     sleepFor(scene_.warm_up);
     is_warm_ = true;
+    slow_until_ = now() + scene_.slowdown_lasts;
+    scene_.pace = scene_.later_pace.value_or(scene_.pace);
+    if (scene_.changes_lead) runs_.front().control = {};
     walkers_busy_ = users_busy_ = {};
     delays_.clear();
     if (!scene_.surges && scene_.load > 0) fibers.spawn([this] { useServer(); });
@@ -96,7 +104,8 @@ class Site {
     std::ranges::sort(delays_);
     const Duration spare = static_cast<int64_t>(scene_.slots) * scene_.measured - users_busy_;
     return {delays_.empty() ? 0s : delays_[delays_.size() * 99 / 100], toSeconds(walkers_busy_) / toSeconds(spare),
-            static_cast<double>(runs_.front().control.share(1, 1).requests) / WindowShare::kUnit};
+            static_cast<double>(runs_.front().control.share(1, 1).requests) / WindowShare::kUnit, most_in_flight_,
+            in_flight_};
   }
 
  private:
@@ -111,7 +120,7 @@ class Site {
     std::deque<Walker> walkers;
   };
 
-  Duration meanService() const { return scene_.service * (is_warm_ ? scene_.slowdown : 1); }
+  Duration meanService() const { return scene_.service * (now() < slow_until_ ? scene_.slowdown : 1); }
   Duration drawService() const {
     const double spread = scene_.unevenness;
     return spread == 0 ? meanService() : times(meanService(), std::exp(spread * normal() - spread * spread / 2));
@@ -131,6 +140,7 @@ class Site {
     const Duration service = times(drawService(), sort_);
     const double crowd =
         std::clamp(10.0 * static_cast<double>(++in_flight_) / static_cast<double>(scene_.wanted), 1.0, 5.0);
+    most_in_flight_ = std::max(most_in_flight_, in_flight_);
     const double way = ((stalled ? 10 : 1) + uniform()) * std::exp(scene_.jitter * normal());
     sleepFor(book(service) + times(scene_.network, way * (scene_.crowds ? (crowd + 3) / 4 : 1)) + gust_);
     --in_flight_;
@@ -214,10 +224,12 @@ class Site {
   double sort_ = 1;
   Instant began_ = now();
   Instant runs_again_at_;
+  Instant slow_until_;
   Duration gust_{};
   ClientCounters counters_{std::vector<RoundTrips>(1)};
   bool is_warm_ = false;
   size_t in_flight_ = 0;
+  size_t most_in_flight_ = 0;
   size_t hung_ = 0;
   std::vector<Duration> delays_;
   Duration walkers_busy_{};

@@ -220,6 +220,33 @@ TEST(Window, AGreedyOneKeepsASlowServerBusy) {
   EXPECT_GT(play({.walkers = 64, .wanted = 512, .load = 0.01, .service = 30ms, .pace = Pace::kGreedy}).share, 0.9);
 }
 
+// The server answers 400 requests a second, and the walkers have enough for half a minute.
+constexpr Scene kSlowServer{.walkers = 48, .wanted = 12'000, .load = 0.03, .slots = 4, .service = 10ms, .warm_up = 8s};
+
+TEST(Window, NeverOpensAsARunBeginsTurnsGreedyOrGetsANewLead) {
+  for (const auto& [pace, changes_lead] :
+       {std::pair(Pace::kGreedy, false), std::pair(Pace::kHard, false), std::pair(Pace::kGreedy, true)}) {
+    Scene scene = kSlowServer;
+    scene.pace = pace;
+    scene.later_pace = Pace::kGreedy;
+    scene.changes_lead = changes_lead;
+    const Seen seen = play(scene);
+    EXPECT_LT(seen.most_in_flight, 400) << static_cast<int>(pace) << changes_lead;
+    EXPECT_GT(seen.share, 0.95) << static_cast<int>(pace) << changes_lead;
+  }
+}
+
+TEST(Window, AGreedyOneTakesNoQueueOfItsOwnFromASlowSpell) {
+  for (const int slowdown : {2, 6, 20}) {
+    Scene scene = kSlowServer;
+    scene.pace = Pace::kGreedy;
+    scene.slowdown = slowdown;
+    scene.slowdown_lasts = 6s;
+    scene.measured = 40s;
+    EXPECT_LT(play(scene).last_in_flight, 80) << "about 45 without the spell of " << slowdown;
+  }
+}
+
 TEST(Window, AMountWithoutCountersIsSteeredByItsCalls) {
   const Scene scene{.mounted = true, .has_counters = false};
   const Seen seen = play(scene);

@@ -4,6 +4,7 @@
 #include "cli/output/browsing.h"
 #include "cli/output/restore_output.h"
 #include "format/lost.h"
+#include "runner/stopping.h"
 
 namespace sheaf {
 namespace {
@@ -35,9 +36,18 @@ void warnOfRoom(uint64_t free_bytes, const SnapshotInfo& snapshot) {
 Exit showPlan(Session& session, const RestoreRequest& request, PlanPrinter::Lines lines) {
   RestoreParameters parameters;
   PlanPrinter printer(session, parameters, lines);
-  planRestore(
-      session, request, [&](const RestoreParameters& resumed) { parameters = resumed; },
-      [&](const PlannedAction& action) { printer.print(action); });
+  const auto plan = [&] {
+    planRestore(
+        session, request, [&](const RestoreParameters& resumed) { parameters = resumed; },
+        [&](const PlannedAction& action) { printer.print(action); });
+  };
+  // A closed pipe is to end it, which it would not within unlessStopped().
+  if (request.runner.stop_at.empty()) {
+    plan();
+  } else if (!within(timeUntil(request.runner.stop_at), plan)) {
+    warn(fmt::format("the dry run is incomplete: {}", kOutOfTime));
+    return Exit::kIncomplete;
+  }
   printer.finish();
   warnIfLacking(parameters);
   return Exit::kComplete;

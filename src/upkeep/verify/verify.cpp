@@ -106,6 +106,7 @@ class VerifyWorker final : public Worker {
   }
 
   size_t width() const override { return kUpkeepWidth; }
+  Throttle* throttle() override { return source_ ? &source_->throttle() : nullptr; }
 
   void run(const Task& task, Step& step) override {
     if (task.kind == kDraw) {
