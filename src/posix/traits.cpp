@@ -48,17 +48,23 @@ std::span<const Traits> knownTraits() {
        .data_versions = true,
        .coherent = true,
        .projects = true,
-       .layouts = &lustre},
+       .layouts = &lustre,
+.times = {.by_clients = true},
+.never_hides_names = true},
       {.type = "ceph",
        .listing = Traits::kCephHash,
        .hides_holes = true,
        .layouts = &cephLayouts(),
+.times = {.by_clients = true},
+.never_hides_names = true,
        .unlisted_xattrs = kCephXattrs},
       {.type = "fuse.ceph-fuse",
        .handles = Traits::kFuse,
        .listing = Traits::kCephHash,
        .hides_holes = true,
        .layouts = &cephLayouts(),
+.times = {.by_clients = true},
+.never_hides_names = true,
        .unlisted_xattrs = kCephXattrs},
       {.type = "gpfs",
        .hides_holes = true,
@@ -79,7 +85,7 @@ std::span<const Traits> knownTraits() {
        .layouts = &simfsLayouts()},
       // By default it keeps them for 20 whole seconds.
       {.type = "fuse.sshfs", .handles = Traits::kFuse, .known = false, .hides_holes = true, .stale_for = 21s},
-      {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true, .pool = true},
+      {.type = "fuse.glusterfs", .handles = Traits::kFuse, .hides_holes = true, .times = {.by_clients = true}, .pool = true},
       {.type = "autofs", .known = false, .hides_holes = true, .mounts_on_demand = true},
   };
   return known;
@@ -99,7 +105,7 @@ const Traits& traitsOf(std::string_view type) {
                               .handles = Traits::kFuse,
                               .known = false,
                               .hides_holes = true,
-                              .undated_names = true,
+                              .times = {.miss_names = true},
                               .pool = true};
   static const Traits plain{.hides_holes = true};
   static const Traits fuse{.type = "fuse", .handles = Traits::kFuse, .known = false, .hides_holes = true};

@@ -16,6 +16,13 @@ struct Traits {
   // How a file handle is built. The first six can be rebuilt from an id.
   enum Handles : uint8_t { kExt4, kXfs, kBtrfs, kTmpfs, kLustre, kSimfs, kFuse, kOverlay, kOpaque };
   enum Listing : uint8_t { kStream, kSaved, kHashed, kOffsets, kCephHash };
+  // Which changes leave the times as they are (journal/what-times-prove.md).
+  struct Times {
+    // A directory shows the times of one of its branches, or times that are made up.
+    bool miss_names = false;
+    // Each writer stamps by its own clock, and a stamp never goes back. So any change may, up to kSlowestClient.
+    bool by_clients = false;
+  };
 
   std::string_view type;  // as in /proc/self/mountinfo
   Handles handles = kOpaque;
@@ -37,7 +44,8 @@ struct Traits {
   bool fresh_lookups = false;  // looking a name up always fetches its attributes
   Duration stale_for{};        // its listings come from a cache that may be this old, and that no call gets past
   const LayoutFormat* layouts = nullptr;
-  bool undated_names = false;     // a directory shows the times of one of its branches, or times that are made up
+  Times times;
+  bool never_hides_names = false;  // a server that is down always gives an error, or no answer
   bool pool = false;              // it goes on without a server or disk, whose files and size it then leaves out
   bool mounts_on_demand = false;  // it need not list what is idle, and says ENOENT of what it cannot mount
   std::span<const UnlistedXattr> unlisted_xattrs;
@@ -46,6 +54,10 @@ struct Traits {
   bool has_bare_clones = false;  // a clone counts none of the blocks that it shares
 
   bool rebuildsHandles() const { return handles < kFuse; }
+  // Whether a part of it can go with no error, and its size or its members may tell.
+  bool mayLoseParts() const {
+    return (handles == kFuse || !known) && !never_hides_names && !mounts_on_demand && !in_memory;
+  }
   bool isCeph() const { return listing == kCephHash; }
   // In a snapshot, ceph-fuse puts a tag into the top 16 bits of some inode numbers that it shows. Each client counts
   // its tags by itself.

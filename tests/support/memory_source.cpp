@@ -114,13 +114,19 @@ class MemorySource : public Source {
                         filesystem.options.all_recent ? Trust::Versions::kExact : Trust::Versions::kTimes},
               .lists_ids = filesystem.options.lists_ids,
               .listings_may_be_short = filesystem.options.stale_for > 0s || filesystem.options.dates_names,
-              .width = filesystem.options.width,
-              .capacity = filesystem.options.capacity},
+              .width = filesystem.options.width},
         log_(filesystem.open_other_log ? filesystem.open_other_log() : std::make_unique<MemoryLog>(filesystem)) {}
 
   const SourceInfo& info() const override { return info_; }
   ChangeLog* changeLog() override { return filesystem.options.logged ? log_.get() : nullptr; }
   Outcome openDirectory(const Handle& handle, std::unique_ptr<Directory>& directory) override;
+
+  std::vector<Bytes> poolPaths() const override { return std::vector<Bytes>(filesystem.options.capacity > 0 ? 1 : 0); }
+  Outcome askPool(const Handle& directory, ByteView /*path*/, ObjectId& found, Pool& pool) override {
+    found = directory.id;
+    pool = {.members = filesystem.members, .tells_disks = true, .size = filesystem.options.capacity};
+    return {};
+  }
 
   // Every real source with a log tells it, and the guard follows it from a directory that the catalog lacks.
   Outcome parentOf(const Handle& directory, ObjectId& parent) override {

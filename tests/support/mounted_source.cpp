@@ -16,6 +16,10 @@ class MountedSource : public Source {
 
   const SourceInfo& info() const override { return info_; }
   ChangeLog* changeLog() override { return nullptr; }
+  std::vector<Bytes> poolPaths() const override { return inner->poolPaths(); }
+  Outcome askPool(const Handle& directory, ByteView path, ObjectId& found, Pool& pool) override {
+    return inner->askPool(directory, path, found, pool);
+  }
   uint64_t numberOf(ObjectId id) const override { return ids == Trust::Ids::kByPath ? 0 : id.low; }
   uint64_t operations() const override { return inner->operations(); }
   Throttle& throttle() override { return inner->throttle(); }

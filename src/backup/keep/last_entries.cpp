@@ -127,11 +127,6 @@ Table tonightsNames(const Tables& tables, const BackupState& state) {
   return newerThan(tableOf(tables, kNamesTable), state.base_stamp);
 }
 
-// Any other reason why it is unlisted says more.
-void doubtNames(Walk& walk, ObjectId directory, Step& step) {
-  if (walk.catalog.fullyListed(directory)) putUnlisted(step, directory, kDoubtedNames);
-}
-
 // Each directory on a mount that denies names is its own heir, for those that the run has taken from it.
 void giveBackNames(Walk& walk, const KeyRange& range, Step& step) {
   TableReader names(walk.cache, tonightsNames(walk.tables, walk.state));

@@ -35,6 +35,7 @@ struct tagged::Schema<Handover> {
     visit(optional(50), &Handover::opens);
     visit(optional(55), &Handover::capacity);
     visit(optional(56), &Handover::unlisted_above);
+    visit(optional(57), &Handover::pools);
     visit(optional(65), &Handover::exact_looks);
     visit(optional(66), &Handover::share_was_cut);
     visit(optional(70), &Handover::lost_wait);
@@ -132,6 +133,8 @@ Handover readHandover(const Snapshot& snapshot) {
   if (handover.rescan_schedule.stretches.empty())
     handover.rescan_schedule = rescanScheduleOf(std::exchange(handover.older_rescan_schedule, {}), snapshot.info);
   for (const CarriedTable& each : kCarriedTables) handover.tables.*each.field = tableOf(snapshot.tables, each.id);
+  if (handover.pools.empty() && handover.capacity > 0)
+    handover.pools = {{.top = snapshot.root, .pool = {.size = handover.capacity}}};
   handover.saw_all_xattrs = snapshot.facts.trust.all_xattrs;
   handover.may_lack_names = snapshot.facts.is_filtered || snapshot.facts.revision < kBacklogRevision;
   if (snapshot.facts.revision < kNamesRevision) {

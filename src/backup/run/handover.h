@@ -22,6 +22,15 @@ struct OlderRescanSchedule {
   bool operator==(const OlderRescanSchedule&) const = default;
 };
 
+// A pool as it was when no part of it was known to be missing (backup/walk/pools.h).
+struct KnownPool {
+  ObjectId top;
+  uint64_t place = 0;  // a hash of its path
+  Pool pool;
+  std::vector<ObjectId> missed;  // some of the objects whose names it has denied since
+  bool operator==(const KnownPool&) const = default;
+};
+
 struct Handover {
   Bytes identity;               // SourceInfo::identity
   Bytes rules;                  // the parameters that decide what is left out (backup/saved_rules.h)
@@ -47,7 +56,8 @@ struct Handover {
   std::vector<Time> exact_looks;  // as RollingState's
   bool share_was_cut = false;     // by the deadline
   KnownOpens opens;
-  uint64_t capacity = 0;                   // the source's, when no part of it was last known to be missing
+  std::vector<KnownPool> pools;
+  uint64_t capacity = 0;  // the size of the root's, which is all that release 0.7.0 knows of them
   std::optional<uint64_t> unlisted_above;  // a directory's record with a higher stamp may be younger than its names
   std::optional<OlderRescanSchedule> older_rescan_schedule;  // readHandover() makes `rescan_schedule` of it
   // A file whose record has no higher stamp than one of these is to be read again (backup/night/reread.h).

@@ -29,6 +29,7 @@ enum class BackupTask : uint8_t {
   kFindUnsure,
   kJudgeNames,
   kCopyChunks,
+  kAskPool,
 
   // night/
   kVerifyBase,

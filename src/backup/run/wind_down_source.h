@@ -42,6 +42,8 @@ class WindDownSource final : public Source {
   void confirm() override {
     if (!gone()) real_->confirm();
   }
+  std::vector<Bytes> poolPaths() const override { return gone() ? std::vector<Bytes>() : real_->poolPaths(); }
+  Outcome askPool(const Handle& directory, ByteView path, ObjectId& found, Pool& pool) override;
   ChangeLog* changeLog() override { return gone() || log_hidden_ ? nullptr : real_->changeLog(); }
   bool isMountPoint(ObjectId id) const override { return !gone() && real_->isMountPoint(id); }
   uint64_t numberOf(ObjectId id) const override { return gone() ? 0 : real_->numberOf(id); }

@@ -18,6 +18,9 @@ constexpr int kDoubtedNames = ENAVAIL;
 // Of kDenyingMountsTable, for the mount that has this object.
 Bytes mountKey(ObjectId id);
 
+// Lists the directory as one that may lack names.
+void doubtNames(Walk& walk, ObjectId directory, Step& step);
+
 // `lacking` are held names of the directory that a whole listing did not show. Returns those that are gone, and adds
 // those that are there to `present`. If the listing proves to be short, none is gone, and the directory is unlisted.
 std::vector<Entry> confirmAbsences(Walk& walk, const Node& directory, std::vector<Entry> lacking,

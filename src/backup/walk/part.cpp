@@ -1,6 +1,7 @@
 #include "backup/walk/part.h"
 
 #include "backup/walk/plan.h"
+#include "backup/walk/pools.h"
 
 namespace sheaf {
 
@@ -19,6 +20,7 @@ std::vector<TableId> walkReads() {
           kNewDirectoriesTable,
           kNotesTable,
           kPackPlacesTable,
+          kPoolsTable,
           kRestedTable,
           kReusableTable,
           kSharedIdsTable,
@@ -69,6 +71,9 @@ std::vector<TableId> walkWrites() {
           kWalkedTable};
 }
 
-void addWalkTasks(TaskKinds& kinds, const TaskContext& task) { addWalkingTasks(kinds, task.walk); }
+void addWalkTasks(TaskKinds& kinds, const TaskContext& task) {
+  addWalkingTasks(kinds, task.walk);
+  addPoolTasks(kinds, task.walk);
+}
 
 }  // namespace sheaf

@@ -113,14 +113,6 @@ std::unique_ptr<ChangeLog> openChanges(const Parts& parts, const Node& root) {
   return parts.traits().local ? openFanotifyLog(root, parts.volume) : nullptr;
 }
 
-// A pool is measured at its top, since a directory with a quota shows that as the size.
-uint64_t capacityOf(const Volume& volume, const Node& root, bool is_pool) {
-  const Node top = is_pool ? Node(::open(volume.mount().point.c_str(), O_PATH | O_CLOEXEC), O_PATH) : Node();
-  const Node& measured = top && top.mountId() == volume.mount().id ? top : root;
-  struct statfs about{};
-  return ::fstatfs(measured.fd(), &about) == 0 ? about.f_blocks * about.f_frsize : 0;
-}
-
 void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   const Traits& traits = parts.traits();
   // The roots of all such filesystems have one id.
@@ -143,8 +135,6 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
   info.trust.all_xattrs &= !hidesXattrs(parts.volume, root);
   info.root_is_frozen = parts.versions->trust() == Trust::Versions::kFrozen;
   if (one_root) info.birth = birthOf(parts.volume, root);
-  if (traits.handles == Traits::kFuse || !traits.known) info.capacity = capacityOf(parts.volume, root, traits.pool);
-  info.is_pool = traits.pool;
   if (struct statfs about{}; traits.local && ::fstatfs(root.fd(), &about) == 0 && about.f_files > 0)
     info.inodes = about.f_files - about.f_ffree;
   const std::string& device = mount.device;
