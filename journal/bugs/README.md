@@ -141,6 +141,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A directory that was backed up by hand got the configured source's view](mounts-and-views/a-typed-directory-got-anothers-view.md)
 - [A view of a server that was days behind missed a write](mounts-and-views/a-view-of-a-server-that-is-days-behind.md)
 - [Last night's view was published with tonight's time](mounts-and-views/a-view-that-was-printed-again.md)
+- [`abort --keep` published a view that had failed its check](mounts-and-views/an-unconfirmed-view-was-kept-as-complete.md)
 - [Crossed mounts that come and go](mounts-and-views/crossed-mounts-that-come-and-go.md)
 - [What moved beneath a new mount was dropped under `complete`](mounts-and-views/dropped-beneath-a-new-mount.md)
 - [A restore left entries beneath a mount point](mounts-and-views/entries-beneath-a-mount-point.md)
@@ -164,13 +165,17 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A copy of the files that shares the original's ledger](filesystems/a-copy-at-the-same-path.md)
 - [A mount showed a damaged file as one hole](filesystems/a-damaged-file-passed-for-a-hole.md)
 - [A plain user missed a mapping in another's large file](filesystems/a-mapping-between-the-samples.md)
+- [A directory that moved under standing times vanished](filesystems/a-move-under-standing-times.md)
+- [A pool's absent disk counted as deleted files](filesystems/a-pools-absent-disk.md)
 - [A recorder on a busy filesystem](filesystems/a-recorder-on-a-busy-filesystem.md)
 - [Torn copies that passed their checks](filesystems/a-second-reading-that-came-from-the-first.md)
 - [A server that lost its disk during a run gave an empty snapshot](filesystems/a-server-that-loses-its-disk.md)
 - [A file's stamp was held against another machine's clock](filesystems/a-stamp-held-against-another-clock.md)
 - [On Lustre, a striped directory's new ACL was not saved](filesystems/an-acl-of-a-striped-directory.md)
 - [On Lustre, a new access ACL could wait for the rolling rescan](filesystems/an-acl-that-lustre-did-not-log.md)
+- [A renamed file kept its old name on GlusterFS](filesystems/an-old-name-from-the-cache.md)
 - [Another filesystem was accepted as the source](filesystems/another-filesystem-as-the-source.md)
+- [Changes that move no time were never saved](filesystems/changes-that-move-no-time.md)
 - [Changes that leave no trace in the status](filesystems/changes-with-no-trace.md)
 - [A dropped connection saved untouched files as empty](filesystems/files-saved-empty.md)
 - [A file that was being written stayed stale for good](filesystems/files-that-were-not-settled.md)
@@ -178,6 +183,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Ids and attributes that a user namespace does not show](filesystems/ids-that-a-namespace-lacks.md)
 - [On Lustre 2.18, a reader that lags ended all nights from the log](filesystems/lustre-2.18-hid-its-user.md)
 - [A stopped check went on over files that were put back](filesystems/readings-over-files-put-back.md)
+- [What a mount would not show was saved as none](filesystems/refused-was-saved-as-none.md)
 - [On CephFS, a write to a file that is dated ahead was never saved](filesystems/times-ahead-on-cephfs.md)
 - [Torn copies where the status shows no write](filesystems/torn-with-no-new-time.md)
 - [Other assumptions about Lustre](filesystems/what-lustre-does.md)

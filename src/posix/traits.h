@@ -22,6 +22,8 @@ struct Traits {
     bool miss_names = false;
     // Each writer stamps by its own clock, and a stamp never goes back. So any change may, up to kSlowestClient.
     bool by_clients = false;
+    bool miss_attributes = false;  // ACLs and other xattrs
+    bool miss_writes = false;      // some of those to a file's contents
   };
 
   std::string_view type;  // as in /proc/self/mountinfo
@@ -45,9 +47,10 @@ struct Traits {
   Duration stale_for{};        // its listings come from a cache that may be this old, and that no call gets past
   const LayoutFormat* layouts = nullptr;
   Times times;
+  bool finds_old_names = false;    // as Capture::finds_old_names
   bool never_hides_names = false;  // a server that is down always gives an error, or no answer
-  bool pool = false;              // it goes on without a server or disk, whose files and size it then leaves out
-  bool mounts_on_demand = false;  // it need not list what is idle, and says ENOENT of what it cannot mount
+  bool pool = false;               // it goes on without a server or disk, whose files and size it then leaves out
+  bool mounts_on_demand = false;   // it need not list what is idle, and says ENOENT of what it cannot mount
   std::span<const UnlistedXattr> unlisted_xattrs;
   std::string_view unsaved;      // what it keeps of a file that no call for all filesystems shows
   bool hides_xattrs = false;     // a client has settings for whether it shows xattrs and ACLs

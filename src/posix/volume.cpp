@@ -1,5 +1,6 @@
 #include "posix/volume.h"
 
+#include <sys/xattr.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -57,6 +58,10 @@ int errorOfXattrs(Call call) {
       throw;
     return error;
   }
+}
+
+bool isRefused(const Node& node, const Bytes& xattr) {
+  return ::getxattr(node.procPath().c_str(), xattr.c_str(), nullptr, 0) < 0 && errno == ENOTSUP;
 }
 
 }  // namespace
@@ -177,7 +182,8 @@ int Volume::readXattrs(const Node& node, FileType type, std::vector<Xattr>& xatt
   // If the list is refused, the ACLs can still be asked for by name.
   std::vector<Bytes> names;
   int lacks = errorOfXattrs([&] { names = node.xattrNames(); });
-  if (lacks != 0) names = {kAccessAcl, kDefaultAcl};
+  const bool is_listed = lacks == 0;
+  if (!is_listed) names = {kAccessAcl, kDefaultAcl};
   if (traits_.layouts != nullptr) std::erase_if(names, [&](const Bytes& name) { return traits_.layouts->owns(name); });
   const auto unlisted =
       traits_.unlisted_xattrs.first(type == FileType::kDirectory ? traits_.unlisted_xattrs.size() : 0);
@@ -190,6 +196,8 @@ int Volume::readXattrs(const Node& node, FileType type, std::vector<Xattr>& xatt
     if (name.starts_with("trusted.SGI_ACL_")) continue;
     std::optional<Bytes> value;
     if (const int error = errorOfXattrs([&] { value = node.xattr(name.c_str()); })) lacks = error;
+    // A client that is mounted without ACLs still lists its server's.
+    if (!value && lacks == 0 && is_listed && !isUnlisted({name}) && isRefused(node, name)) lacks = ENOTSUP;
     const auto is_unset = [&](const UnlistedXattr& each) { return each.name == name && each.unset == value; };
     if (!value || std::ranges::any_of(unlisted, is_unset)) continue;
     bytes += value->size();
@@ -203,8 +211,8 @@ bool Volume::readExtras(const Node& node, Attributes& attributes, int* lacks) co
   const bool lustre = traits_.handles == Traits::kLustre;
   const bool bare = lustre && attributes.type == FileType::kDirectory && isBareLustreDirectory(node);
   if (const int error = bare ? 0 : readXattrs(node, attributes.type, attributes.xattrs)) {
-    if (lacks == nullptr) refuseErrno(error);
-    *lacks = error;
+    if (lacks == nullptr && error != ENOTSUP) refuseErrno(error);
+    if (lacks != nullptr) *lacks = error;
   }
   if (attributes.type == FileType::kSymlink && attributes.link_target.empty())
     attributes.link_target = node.linkTarget();

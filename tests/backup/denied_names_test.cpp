@@ -122,6 +122,46 @@ TEST(DeniedNames, ASmallerFilesystemKeepsTheDoubtThoughEveryDirectoryChanges) {
   });
 }
 
+TEST(DeniedNames, AnEmptyDiskThatMakesUpTheSizeEndsNoDoubt) {
+  onServers([](Site& site, MemoryFilesystem& filesystem) {
+    site.stopServer();
+    filesystem.options.capacity = 2000;
+    for (const char* name : {"1", "2", "3"}) {
+      site.expectKept(site.night());
+      filesystem.options.capacity = 3000;
+      for (const ObjectId directory : {site.quiet, site.busy}) filesystem.remove({directory, name});
+    }
+  });
+}
+
+// Every directory changes, and the size stays, so only the members tell.
+TEST(DeniedNames, AMemberMayGoOrBeReplacedAtAnyCall) {
+  const Pool::Member first{.slot = 1, .disk = 1, .depth = 2};
+  for (int call = 1, left = 0; left <= 0; ++call) {
+    onServers(
+        [&](Site& site, MemoryFilesystem& filesystem) {
+          filesystem.members = {first, {.slot = 2, .disk = 2, .depth = 2}};
+          site.expectEqual(site.night());
+          for (const ObjectId directory : {site.quiet, site.busy})
+            filesystem.make({directory, "new"}, FileType::kDirectory);
+          left = call;
+          filesystem.before_call = [&](std::string_view) {
+            if (--left != 0) return;
+            site.stopServer();
+            filesystem.members[1] = {.slot = 2, .disk = 3};
+          };
+          const SnapshotInfo info = site.night();
+          if (left > 0) return;
+          site.expectKept(info);
+          filesystem.members[1] = {.slot = 2, .disk = 4, .depth = 2};
+          site.expectKept(site.night());
+          filesystem.withheld.clear();
+          site.expectEqual(site.night());
+        },
+        {call % 2 == 0 ? Ids::kStable : Ids::kByPath});
+  }
+}
+
 TEST(DeniedNames, ALossCanBeAccepted) {
   onServers([](Site& site, MemoryFilesystem& filesystem) {
     site.stopServer();

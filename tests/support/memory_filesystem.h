@@ -161,7 +161,7 @@ class MemoryFilesystem {
   std::map<std::pair<ObjectId, uint64_t>, std::optional<Attributes>> captured;
   // As on GlusterFS with a server down: neither listed nor found, with no error.
   std::set<ObjectId> withheld;
-  std::vector<Pool::Member> members;  // what it tells as a pool, which it is if it has a capacity
+  std::vector<Pool::Member> members;     // what it tells as a pool, which it is if it has a capacity
   std::map<ObjectId, Time> shown_times;  // of directories, in the place of their own
   std::set<ObjectId> on_tape;
   std::set<ObjectId> leased;  // by a holder who never gives way

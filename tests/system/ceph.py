@@ -78,6 +78,13 @@ class Ceph:
             self.spawn("ceph-fuse", mount)
         wait_until(lambda: self.path.is_mount() and self.other.is_mount(), "the clients", START_SECONDS)
 
+    def mount_behind(self, path: Path) -> Path:
+        """As a client whose clock is an hour behind."""
+        path.mkdir()
+        self.spawn("env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "-1h", "ceph-fuse", path)
+        wait_until(path.is_mount, "the client", START_SECONDS)
+        return path
+
     def start_gateway(self) -> str:
         """Returns the URL of its S3 gateway, which takes KEYS."""
         address = f"127.0.0.1:{free_port()}"

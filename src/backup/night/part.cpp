@@ -74,6 +74,7 @@ BackupRows rereading(const FollowUps& follow_ups) {
 BackupRows markingUnproved() {
   return {
     {.id = "seal/unproved", .shown = "seal", .due = leftTreeUnproved, .writes = {kNotesTable}, .plan = planMarkingTree},
+    {.id = "seal/view", .shown = "seal", .due = readsFrozenView, .plan = confirmView},
     {.id = "seal/unplaced", .shown = "seal", .due = hasUnplacedMounts, .writes = {kNotesTable},
      .plan = planMarkingUnplaced},
     {.id = "seal/look", .shown = "seal", .due = mayLeaveRescanUnproved, .consults = {kNotesTable},

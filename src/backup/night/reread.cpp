@@ -1,5 +1,6 @@
 #include "backup/night/reread.h"
 
+#include "backup/night/wind_down.h"
 #include "backup/walk/paths.h"
 #include "base/retry.h"
 #include "table/lists.h"
@@ -10,6 +11,8 @@ namespace {
 constexpr std::string_view kDamagedBaseCounter = "base_segments_damaged";
 // Without a deadline, the time that is left is as long as the run has taken, and at least this.
 constexpr int64_t kLeastSeconds = 600;
+// That leaves one more for the reading.
+constexpr int64_t kPeriodsBetweenRoutines = 3;
 
 Partitioning finding(size_t width) { return {BackupTask::kFindRereads, 1024, kIdBytes, shareOf(width, 4)}; }
 
@@ -28,7 +31,7 @@ void verify(Walk& walk, const Segment& segment, Step& step) {
 bool isOutstanding(const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
   const bool has_contents = record.data == ObjectRecord::kChunked || record.content.size > 0;
   return state.until > 0 && !state.only_when_met && has_contents && !record.old &&
-         (stamp <= state.until || record.unfinished);
+         (state.covers(stamp, record.attributes.ctime) || record.unfinished);
 }
 
 std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const Place& place) {
@@ -72,17 +75,39 @@ void findOutstanding(Walk& walk, const KeyRange& range, Step& step) {
   for (const FileTask& file : files) spawnFile(walk, file, step);
 }
 
+// An earlier release has made none. Its young files are given up to --full, since any file may have been one.
+void beginRoutineIfDue(Planner& run, Time tonight, bool begins_full) {
+  RereadState& state = run.state.reread;
+  const bool of_all = run.context.source.info().undated_writes == SourceInfo::kAnyFile;
+  const Time last = run.handover().routine_began.value_or(of_all ? Time{} : run.state.base->started);
+  const auto period = static_cast<int64_t>(run.context.parameters.rescan_seconds);
+  state.routine_began = begins_full ? tonight : last;
+  const bool is_busy = state.until > 0 && !state.only_when_met;
+  if (is_busy || period == 0 || std::abs(tonight.seconds - last.seconds) / kPeriodsBetweenRoutines < period) return;
+  state = {.until = run.state.base_stamp, .scope = {.is_routine = true}, .routine_began = tonight};
+  if (!of_all) state.scope.since = Time{std::min(last, tonight).seconds - kSlowestClient / 1s};
+}
+
 }  // namespace
 
 void openRereading(Planner& run, bool begins_full) {
   RereadState& state = run.state.reread = {};
+  const SourceInfo& source = run.context.source.info();
+  const Time tonight = source.made.value_or(run.context.parameters.started);
+  if (source.undated_writes != SourceInfo::kNoFile) state.routine_began = tonight;
   if (!run.state.base) return;
   const Snapshot& base = run.context.base(run.state);
   const Handover& last = run.handover();
-  state = {.until = last.reread_until, .stores = last.stores_again};
+  state = {.until = last.reread_until, .stores = last.stores_again, .scope = last.reread_scope};
   state.in_walk = state.only_when_met = last.rereads_when_met;
   if (last.young_until > 0 && !run.context.source.info().trust.exactVersions()) state.until = last.young_until;
-  if (begins_full) state = {.until = base.stamp, .stores = true, .in_walk = !run.context.parameters.has_deadline};
+  if (source.undated_writes != SourceInfo::kNoFile) beginRoutineIfDue(run, tonight, begins_full);
+  if (begins_full) {
+    state = {.until = base.stamp,
+             .stores = true,
+             .in_walk = !run.context.parameters.has_deadline,
+             .routine_began = state.routine_began};
+  }
   state.holes_until = last.holes_until;
 }
 
@@ -121,11 +146,22 @@ void handOnRereads(const Planner& run, const SnapshotInfo& info, Handover& next)
   const bool was_cut = counter(run.stage.counters, kRereadsLeftCounter) > 0 || run.has(kPendingTable);
   // A file that moves as it is sought is met by the next walk.
   const bool has_missed = info.errors + info.out_of_reach > 0 || (info.unproved > 0 && !state.only_when_met);
-  if (!was_cut && !has_missed) return;
-  next.rereads_when_met = state.until > 0 && (state.only_when_met || !was_cut);
-  next.reread_until = run.state.reread.until;
-  next.stores_again = run.state.reread.stores;
-  if (was_cut) next.holes_until = run.state.reread.holes_until;
+  next.routine_began = state.routine_began;
+  if (was_cut || (has_missed && !state.scope.is_routine)) {
+    next.rereads_when_met = state.until > 0 && (state.only_when_met || !was_cut);
+    next.reread_until = state.until;
+    next.reread_scope = state.scope;
+    next.stores_again = state.stores;
+    if (was_cut) next.holes_until = state.holes_until;
+  }
+  if (!isViewUnconfirmed(run)) return;
+  // A routine reading starts anew later. Any other is joined with that of what this run has saved.
+  const bool has_more = next.reread_until > 0 && !state.scope.is_routine;
+  if (next.reread_until > 0 && !has_more) next.routine_began = state.scope.since;
+  next.reread_scope = {.above = has_more ? state.scope.above : run.state.base_stamp};
+  next.reread_until = run.stage.stamp;
+  next.stores_again = true;
+  next.rereads_when_met = false;
 }
 
 void addRereadTasks(TaskKinds& kinds, Walk& walk) {

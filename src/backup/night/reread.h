@@ -2,6 +2,8 @@
 
 // Reading files again that look unchanged: all of them for --full, and after an upgrade those that release 0.3.0 may
 // have taken for settled while they were being written, and those in which a release up to 0.4.0 has stored holes.
+// So are those that came from a view which was never confirmed, and now and then those that a write may have changed
+// without moving a time (journal/what-times-prove.md).
 //
 // That can take many nights, so the run builds on the last snapshot like any other, and each file keeps its copy until
 // it has a new one. A file still needs a reading while its record has no higher stamp than RereadState::until. A

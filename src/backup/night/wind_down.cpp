@@ -51,6 +51,8 @@ bool walksTheTree(const BackupState& state) {
   return state.mode != BackupMode::kLog && (state.during(kTreeWalk) || state.during(kDamagedWalk));
 }
 
+bool isFrozenView(const SourceInfo& source) { return source.trust.frozen() || source.root_is_frozen; }
+
 void markTree(Walk& walk, bool /*nothing*/, Step& step) {
   const bool is_silent = walk.state.logged && !walk.state.catch_up.silent.empty();
   putNote(step, {.reason = Note::kPending, .id = walk.catalog.root, .error = is_silent ? kSilent.error : 0});
@@ -117,8 +119,20 @@ bool leftWork(const Planner& run) { return counter(run.stage.counters, kCutWorkC
 
 bool droppedTasks(const Planner& run) { return counter(run.stage.counters, kDroppedCounter) > 0; }
 
+bool readsFrozenView(Planner& run) { return isFrozenView(run.context.source.info()); }
+
+void confirmView(Planner& run) {
+  if (run.context.source.gone()) return;
+  run.context.source.confirm();
+  run.state.view_confirmed = true;
+}
+
+bool isViewUnconfirmed(const Planner& run) {
+  return run.context.source.gone() && isFrozenView(run.context.source.info()) && !run.state.view_confirmed;
+}
+
 bool leftTreeUnproved(Planner& run) {
-  return run.state.missesRecords() || droppedTasks(run) || leftFullUnfinished(run) ||
+  return isViewUnconfirmed(run) || run.state.missesRecords() || droppedTasks(run) || leftFullUnfinished(run) ||
          run.state.wind_down.rescan_progress.put_off || (goesOn(run) && (leftWork(run) || awaitsConfirmation(run)));
 }
 

@@ -45,6 +45,11 @@ bool leftWork(const Planner& run);
 // Whether it has left out work that could concern any object.
 bool droppedTasks(const Planner& run);
 bool leftTreeUnproved(Planner& run);
+// A frozen view is read with no check of any file, so nothing else shows that it was still the one that was opened.
+bool readsFrozenView(Planner& run);
+void confirmView(Planner& run);
+// Whether the run is ended without its source, before that.
+bool isViewUnconfirmed(const Planner& run);
 void planMarkingTree(Planner& run);
 
 void addWindDownTasks(TaskKinds& kinds, Walk& walk);

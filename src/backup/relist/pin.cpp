@@ -172,8 +172,10 @@ class Pin {
     } else if (entry.type == FileType::kDirectory || entry.type == FileType::kUnknown) {
       Capture capture;
       const ObjectId known = row && row->type == FileType::kDirectory && !isStandIn(row->id) ? row->id : ObjectId{};
-      const CaptureRequest status{
-          .status_only = true, .known_id = known, .known_mounts = &walk_.state.wind_down.source.mounts};
+      const CaptureRequest status{.status_only = true,
+                                  .known_id = known,
+                                  .known_mounts = &walk_.state.wind_down.source.mounts,
+                                  .run_began = walk_.run_began};
       const Outcome outcome = directory.capture(listed, status, capture);
       failed_ |= capture.newly_covers;
       if (outcome.code == Outcome::kMountPoint || outcome.code == Outcome::kHidden) return true;

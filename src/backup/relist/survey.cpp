@@ -46,7 +46,7 @@ void survey(Walk& walk, Node node, const Bytes& path, Step& step, const std::fun
 void runSurveyRoot(Walk& walk, const RootTask& /*task*/, Step& step) {
   const Handle& root = walk.source.info().root;
   survey(walk, {root, kHintedEntry, walk.filter.rules().rootState()}, {}, step, [&](Capture& capture) {
-    return walk.source.capture(root, FileType::kDirectory, {.status_only = true}, capture);
+    return walk.source.capture(root, FileType::kDirectory, {.status_only = true, .run_began = walk.run_began}, capture);
   });
 }
 
@@ -69,7 +69,8 @@ void runSurvey(Walk& walk, const SurveyTask& task, Step& step) {
     const Node node{{id}, kHintedEntry, walk.filter.rules().descend(parent.rules, place.name)};
     survey(walk, node, task.path + (task.path.empty() ? "" : "/") + place.name, step, [&](Capture& capture) {
       const DirectoryEntry entry{place.name, FileType::kDirectory, walk.source.info().lists_ids ? id : ObjectId{}};
-      return opened.ok() ? directory->capture(entry, {.status_only = true}, capture) : opened;
+      return opened.ok() ? directory->capture(entry, {.status_only = true, .run_began = walk.run_began}, capture)
+                         : opened;
     });
   });
 }

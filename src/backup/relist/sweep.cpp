@@ -110,8 +110,10 @@ class Sweep {
   void ask(const DirectoryEntry& entry, const std::vector<DirectoryVisit>& visits) {
     Node node = visits.back().node;
     Capture capture;
-    const CaptureRequest status{
-        .status_only = true, .known_id = entry.id, .known_mounts = &walk_.state.wind_down.source.mounts};
+    const CaptureRequest status{.status_only = true,
+                                .known_id = entry.id,
+                                .known_mounts = &walk_.state.wind_down.source.mounts,
+                                .run_began = walk_.run_began};
     const Outcome outcome = directory_ ? directory_->capture({entry.name, entry.type}, status, capture)
                                        : walk_.source.capture(node.handle, entry.type, status, capture);
     if (capture.newly_covers) listNewlyCovered({parent_.handle.id, entry.name}, step_);

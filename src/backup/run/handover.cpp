@@ -36,6 +36,8 @@ struct tagged::Schema<Handover> {
     visit(optional(55), &Handover::capacity);
     visit(optional(56), &Handover::unlisted_above);
     visit(optional(57), &Handover::pools);
+    visit(optional(58), &Handover::reread_scope);
+    visit(optional(59), &Handover::routine_began);
     visit(optional(65), &Handover::exact_looks);
     visit(optional(66), &Handover::share_was_cut);
     visit(optional(70), &Handover::lost_wait);

@@ -57,7 +57,7 @@ struct Handover {
   bool share_was_cut = false;     // by the deadline
   KnownOpens opens;
   std::vector<KnownPool> pools;
-  uint64_t capacity = 0;  // the size of the root's, which is all that release 0.7.0 knows of them
+  uint64_t capacity = 0;                   // the size of the root's, which is all that release 0.7.0 knows of them
   std::optional<uint64_t> unlisted_above;  // a directory's record with a higher stamp may be younger than its names
   std::optional<OlderRescanSchedule> older_rescan_schedule;  // readHandover() makes `rescan_schedule` of it
   // A file whose record has no higher stamp than one of these is to be read again (backup/night/reread.h).
@@ -65,6 +65,8 @@ struct Handover {
   uint64_t holes_until = 0;       // if it has holes
   bool stores_again = false;      // and stored again, for --full
   bool rereads_when_met = false;  // all that is left of `reread_until` was out of reach, so no night seeks it
+  RereadScope reread_scope;
+  std::optional<Time> routine_began;  // the last rereading for writes that move no time
   std::vector<LostNight> lost;
   std::optional<LostWait> lost_wait;
   NightEnds earlier_nights;

@@ -53,8 +53,9 @@ struct BackupState {
   uint32_t climbs = 0;  // stages that have passed the sums on, since the last audit
   ProjectCounts projects;
   LostPlan lost;
-  SnapshotInfo result;         // in the last stage
-  bool lacks_history = false;  // the source has snapshots, but damage hides what they hold
+  SnapshotInfo result;          // in the last stage
+  bool view_confirmed = false;  // after all had been read
+  bool lacks_history = false;   // the source has snapshots, but damage hides what they hold
 
   bool during(RowFlag flag) const { return (cursor.flags & flag) != 0; }
   // Whether the run does without the rest of some server's change log (backup/catchup/silent_logs.h).

@@ -14,6 +14,14 @@ struct FormerSnapshot {
   std::optional<SnapshotInfo> info;
 };
 
+// What narrows a rereading. Snapshots store it, so fields may only be appended.
+struct RereadScope {
+  uint64_t above = 0;         // only records with a higher stamp
+  std::optional<Time> since;  // only files with no earlier ctime
+  bool is_routine = false;    // another will follow, and take what this one has missed
+  bool operator==(const RereadScope&) const = default;
+};
+
 // See backup/night/reread.h.
 struct RereadState {
   uint64_t until = 0;          // RunFacts::reread_until; 0 if nothing is outstanding
@@ -22,6 +30,12 @@ struct RereadState {
   std::optional<Time> ends;    // in a run that has no deadline, and need not finish
   uint64_t holes_until = 0;    // RunFacts::holes_until
   bool only_when_met = false;  // Handover::rereads_when_met
+  RereadScope scope;
+  std::optional<Time> routine_began;  // as Handover's
+
+  bool covers(uint64_t stamp, Time ctime) const {
+    return stamp <= until && stamp > scope.above && ctime >= scope.since.value_or(ctime);
+  }
 };
 
 // See backup/walk/rounds.h.

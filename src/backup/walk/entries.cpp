@@ -197,7 +197,7 @@ std::set<uint64_t> EntryTaker::catchSome(const std::set<uint64_t>& wanted) {
       const bool may_be_directory = entry.type == FileType::kDirectory || entry.type == FileType::kUnknown;
       if (may_be_directory && wanted.contains(entry.number)) captures.emplace_back().entry = &entry;
     }
-    directory_.captureAll({}, captures);
+    directory_.captureAll({.run_began = walk_.run_began}, captures);
     for (EntryCapture& each : captures) {
       takeAsCaptured({*each.entry, walk_.catalog.name({parent_.handle.id, each.entry->name})}, each);
     }

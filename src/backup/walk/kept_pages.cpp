@@ -45,7 +45,7 @@ Bytes checkKeptPages(Walk& walk, const ListTask& task, Directory& directory, Ste
   Cursor rows = walk.table(kKeptPagesTable).scan(prefixRange(mark));
   Capture now;
   if (!rows.row() || !walk.source.capture(handle, FileType::kDirectory, {.status_only = true}, now).ok()) return {};
-  Bytes prefix = mark + encode(DirectoryStamp{now.attributes.ctime, now.attributes.mtime});
+  Bytes prefix = mark + encode(now.attributes.ctime) + encode(now.attributes.mtime);
   bool holds = now.settled && !now.by_path && now.stale_for == 0s;
   if (rows.row()->key == mark) rows.next();
   if (rows.row()) holds &= rows.row()->key.starts_with(prefix);

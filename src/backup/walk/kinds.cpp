@@ -14,7 +14,8 @@ void runRoot(Walk& walk, const RootTask& task, Step& step) {
   Node root{walk.source.info().root, task.policy, walk.filter.rules().rootState()};
   if (walk.state.former) root.former = walk.state.former->root;
   Capture capture;
-  const Outcome outcome = walk.source.capture(root.handle, FileType::kDirectory, {}, capture);
+  const Outcome outcome =
+      walk.source.capture(root.handle, FileType::kDirectory, {.run_began = walk.run_began}, capture);
   if (outcome.gone()) fail(Fault::kNotFound, "the source's root is gone");
   if (isPostponed(outcome) && !walk.state.rolling.reviewing.empty()) return;
   const std::optional<Previous> previous = walk.previous(root.handle.id);

@@ -113,10 +113,10 @@ Outcome weighLostMount(Walk& walk, Directory& directory, const Node& parent, Obj
   const bool by_path = entry.isUnheld() && replacesLivingId(walk, parent);
   const bool is_no_heir = by_path && capture.attributes.type != FileType::kDirectory;
   if (is_no_heir || (!held && !hasEntriesOrBytes(walk.last(), last)))
-    return directory.capture(entry.listed, {}, capture = {});
+    return directory.capture(entry.listed, {.run_began = walk.run_began}, capture = {});
   // What an automounter mounts comes during every run.
   if (outcome.code == Outcome::kHidden && walk.last().record(saved).value_or(ObjectRecord{}).old)
-    outcome = directory.capture(entry.listed, {.known_id = saved}, capture = {});
+    outcome = directory.capture(entry.listed, {.known_id = saved, .run_began = walk.run_began}, capture = {});
   if (held) return outcome;
   // It gets its last version before the seal (backup/keep/last_entries.h). A mount that is there may only have new ids.
   if (outcome.code == Outcome::kHidden) {
@@ -256,7 +256,7 @@ std::optional<CaptureRequest> requestForNew(Walk& walk, const Node& parent) {
 }
 
 CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit) {
-  CaptureRequest request{.read_limit = read_limit, .skip_linked = true, .may_defer = true};
+  CaptureRequest request{.read_limit = read_limit, .skip_linked = true, .may_defer = true, .run_began = walk.run_began};
   // What earlier nights have left pending is not new.
   if (const std::optional<SnapshotInfo>& base = walk.state.base; base && base->pending == 0) {
     request.last_version = 0;

@@ -6,6 +6,7 @@
 
 #include "backup/walk/absences.h"
 #include "backup/walk/paths.h"
+#include "catalog/lineage.h"
 
 namespace sheaf {
 namespace {
@@ -35,7 +36,9 @@ size_t countUp(const Pool& pool, uint64_t disk) {
 }
 
 PoolHealth compareSizes(const Pool& then, const Pool& now) {
-  const auto has_lost = [&](uint64_t percent) { return now.size > 0 && now.size < then.size - then.size / 100 * percent; };
+  const auto has_lost = [&](uint64_t percent) {
+    return now.size > 0 && now.size < then.size - then.size / 100 * percent;
+  };
   if (now.size_is_sum && has_lost(kSurePercent)) return PoolHealth::kLacking;
   return has_lost(kTellingPercent) ? PoolHealth::kShrunk : PoolHealth::kUnknown;
 }
@@ -58,7 +61,8 @@ PoolHealth compare(const Pool& then, const Pool& now) {
 
 // A crossed pool that is mounted from other disks may get new ids, and then its place tells.
 const KnownPool* findPool(const Handover& last, ObjectId on_mount, std::optional<uint64_t> place = {}) {
-  auto found = std::ranges::find(last.pools, mountKey(on_mount), [](const KnownPool& each) { return mountKey(each.top); });
+  auto found =
+      std::ranges::find(last.pools, mountKey(on_mount), [](const KnownPool& each) { return mountKey(each.top); });
   if (found == last.pools.end() && place) found = std::ranges::find(last.pools, *place, &KnownPool::place);
   return found != last.pools.end() ? &*found : nullptr;
 }
@@ -82,7 +86,7 @@ void askPool(Walk& walk, const PoolTask& task, Step& step) {
   const KnownPool* last = findPool(walk.handover(), now.top, now.place);
   const bool lacks = healthOf(now.pool, last, firstAnswer(walk, now.top)) == PoolHealth::kLacking;
   if (lacks) step.put(kDenyingMountsTable, mountKey(now.top), idKey(now.top));
-  if (task.is_after && (lacks || walk.table(kDenyingMountsTable).get(mountKey(now.top)).value_or("") != "") &&
+  if (task.is_after && (lacks || !walk.table(kDenyingMountsTable).get(mountKey(now.top)).value_or("").empty()) &&
       walk.catalog.record(now.top))
     doubtNames(walk, now.top, step);
 }
@@ -142,8 +146,9 @@ bool missesAllStill(Walk& walk, ObjectId on_mount) {
     const std::optional<ObjectRecord> record = walk.base().record(id);
     const std::optional<Place> place = record ? walk.base().placeOf(id) : std::nullopt;
     const std::optional<Handle> handle = place ? finder.find(id, *place) : std::nullopt;
+    if (!handle || isLasting(walk.baseSnapshot(), id)) return handle.has_value();
     Capture now;
-    return handle && walk.source.capture(*handle, record->attributes.type, {.status_only = true}, now).ok() &&
+    return walk.source.capture(*handle, record->attributes.type, {.status_only = true}, now).ok() &&
            now.attributes.ctime == record->attributes.ctime;
   };
   const bool misses_all = std::ranges::none_of(last->missed, is_back);
@@ -188,7 +193,8 @@ void handOnPools(const Planner& run, const SnapshotInfo& tonight, Handover& next
     if (!accepts && !is_sound) std::erase_if(now.pool.members, std::mem_fn(&Member::is_down));
     if (!accepts && !is_sound && then != nullptr) {
       // The members of an earlier release's pool are not known, and its size shows that these are all.
-      const bool is_first = then->pool.members.empty() && !is_denied && compare(then->pool, answer) <= PoolHealth::kUnknown;
+      const bool is_first =
+          then->pool.members.empty() && !is_denied && compare(then->pool, answer) <= PoolHealth::kUnknown;
       if (!is_first) now.pool = withGains(then->pool, answer);
       now.missed = is_denied ? someMissed(denials, now.top) : std::vector<ObjectId>();
       if (now.missed.empty()) now.missed = then->missed;

@@ -23,7 +23,7 @@ enum class PoolHealth : uint8_t {
 Outcome askHealth(Walk& walk, const Handle& directory, PoolHealth& health);
 
 // Whether the last night missed objects on that pool, and none is back as it was. Then an empty disk may have made up
-// its size. One that was restored has a new ctime, and says nothing of the others.
+// its size. One that was restored has a new id or ctime, and says nothing of the others.
 bool missesAllStill(Walk& walk, ObjectId on_mount);
 
 BackupRows askingPoolsBefore();

@@ -13,10 +13,11 @@ constexpr std::string_view kCachedCounter = "relist_cached";
 // Those that were met on a mount whose ids stand for paths.
 constexpr std::string_view kByPathCounter = "relist_by_path";
 
-// The times that any later change of a directory's entries would move.
+// What any later change of a directory's entries would move.
 struct DirectoryStamp {
   Time ctime;
   Time mtime;
+  uint64_t names = 0;  // Capture::names
   bool operator==(const DirectoryStamp&) const = default;
 };
 
@@ -64,6 +65,7 @@ enum class ContestedRow : char {
 Bytes lossKey(ObjectId id, LossRow row);
 Bytes missedNameKey(ObjectId id, const Place& place);
 Bytes visitKey(const DirectoryVisit& visit);
+// The capture must have been asked for with Walk::run_began.
 DirectoryVisit visitOf(Node node, const Capture& capture);
 
 // Whether the visit's stamp would show a change, by the source's word or since the run has waited for that.

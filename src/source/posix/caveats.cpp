@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 
 #include "model/rights.h"
+#include "source/posix/gluster.h"
 #include "source/posix/tiers.h"
 
 namespace sheaf::posix {
@@ -36,6 +37,11 @@ std::vector<std::string> caveatsOf(const Volume& volume, const Node& root) {
   const int error = traits.unlisted_xattrs.empty() ? 0 : errorOfAsking(root, "ceph.dir.pin.random");
   if (error == ENODATA || error == ENOTSUP)
     caveats.emplace_back("ephemeral pins are not saved, since this client or its server is too old to show them");
+  if (glusterState(volume.mount(), "shard").find("shard-block-size") != Bytes::npos) {
+    caveats.emplace_back(
+        "a write beyond a file's first shard moves no time, so it is saved only when all files are read again, once in "
+        "four periods of --rescan-every");
+  }
   if (cannotTellStubs(volume))
     caveats.emplace_back("libgpfs.so cannot be loaded, so files on tape are not recognised, and reading recalls them");
   return caveats;

@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <linux/openat2.h>
 
+#include <algorithm>
+
 #include "base/fiber.h"
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
@@ -69,6 +71,18 @@ bool CephSnapshot::isAsLive(const Bytes& path, ByteView bytes) const {
            versionOf(file.status(AT_STATX_FORCE_SYNC)) == versionOf(before);
   });
   return same;
+}
+
+bool CephSnapshot::addLiveQuota(const Bytes& path, const Status& status, std::vector<Xattr>& xattrs) const {
+  const char* name = kCephXattrs.front().name;
+  if (!hidesQuotas() || !live_ || std::ranges::count(xattrs, name, &Xattr::name) > 0) return true;
+  const auto ask = [&] {
+    const Node live = checked(live_.open(path.empty() ? "." : path.c_str(), O_PATH, 0, kWithinMount));
+    if (live.status(AT_STATX_DONT_SYNC).stx_ino != status.stx_ino) refuse(Outcome::kAbsent);
+    if (Bytes quota = live.xattr(name).value_or(""); !quota.empty()) xattrs.push_back({name, std::move(quota)});
+    std::ranges::sort(xattrs);
+  };
+  return Dispatcher::guarded(ask).ok();
 }
 
 CephSnapshot::LookUp::LookUp(const CephSnapshot* snapshot, ByteView directory, ByteView name) : snapshot_(snapshot) {

@@ -21,6 +21,11 @@ class CephSnapshot {
   bool isRemoved() const;
   // Whether the live file at `path` has just these bytes, which are then no mixture of several clients' writes.
   bool isAsLive(const Bytes& path, ByteView bytes) const;
+  // The kernel's client shows no quota in a snapshot, so a directory gets that of the live one. False if that is not at
+  // its path.
+  bool addLiveQuota(const Bytes& path, const Status& status, std::vector<Xattr>& xattrs) const;
+  bool hidesQuotas() const { return traits_.handles != Traits::kFuse; }
+  bool reachesLiveTree() const { return static_cast<bool>(live_); }
 
   // Spans a lookup of `path` in the snapshot, which may be null. While the client that wrote a file still has it to
   // itself, that lookup waits until the server next flushes its journal, for up to 5 s. A lookup in the live tree does

@@ -6,12 +6,12 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/codec.h"
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
 #include "source/identity/filesystem.h"
+#include "source/posix/gluster.h"
 
 namespace sheaf::posix {
 namespace {
@@ -50,24 +50,10 @@ Members branchesOfMergerfs(const Node& top) {
   return std::ranges::all_of(branches, &Pool::Member::is_down) ? Members() : branches;
 }
 
-// Such a file has no size.
-Bytes readToEnd(const Node& file) {
-  Bytes text;
-  std::array<char, 16 * kKiB> buffer{};
-  while (const ssize_t size = checked(::read(file.fd(), buffer.data(), buffer.size()))) text.append(buffer.data(), size);
-  return text;
-}
-
 // The client tells which of the subvolumes that it spreads files over are up. One with replicas is up while it has all
 // its files. Their names hold the volume's, which a snapshot of it does not share, so they count by their order.
-Members subvolumesOfGluster(const Node& top) {
-  const Node graph = top.open(".meta/graphs/active/.", O_PATH | O_DIRECTORY);
-  Bytes state;
-  if (!graph) return {};
-  listAll(graph, [&](const DirectoryEntry& entry) {
-    if (entry.name.ends_with("-dht")) state += readToEnd(checked(graph.open((entry.name + "/private").c_str(), O_RDONLY)));
-    return true;
-  });
+Members subvolumesOfGluster(const Mount& mount) {
+  const Bytes state = glusterState(mount, "dht");
   Members subvolumes;
   for (const absl::string_view line : absl::StrSplit(state, '\n')) {
     if (!ByteView(line.data(), line.size()).starts_with("subvolume_status[")) continue;
@@ -90,7 +76,7 @@ Pool poolOf(const Volume& volume, const Node& root) {
   std::ignore = Dispatcher::guarded([&] {
     pool.tells_disks = mount.type == "fuse.mergerfs";
     if (pool.tells_disks) pool.members = branchesOfMergerfs(top);
-    if (mount.type == "fuse.glusterfs") pool.members = subvolumesOfGluster(top);
+    if (mount.type == "fuse.glusterfs") pool.members = subvolumesOfGluster(mount);
   });
   return pool;
 }

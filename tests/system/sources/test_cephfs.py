@@ -11,7 +11,7 @@ import pytest
 from ceph import Ceph
 from churning import Churn
 from conftest import require
-from mounts import Bound, Local, needs_root
+from mounts import Bound, Local, needs_root, unmount
 from odd_sources import held_at
 from programs import Sheaf, run, wait_until
 from trees import MIB, assert_identical, describe, write
@@ -56,6 +56,13 @@ class Site:
 @pytest.fixture
 def site(ceph):
     return Site(ceph, f"test{len(os.listdir(ceph.other))}")
+
+
+@pytest.fixture
+def slow(ceph, site, tmp_path):
+    """The site, as a client shows it whose clock is an hour behind."""
+    yield ceph.mount_behind(tmp_path / "slow") / site.users.relative_to(ceph.other)
+    unmount(tmp_path / "slow")
 
 
 def assert_same_with_layouts(original, copy):
@@ -200,3 +207,42 @@ def test_a_mount_below_the_source_is_not_taken_for_what_it_covers(repo, site, ow
     (site.users.parent / ".snap/night").mkdir()
     repo.backup(site.source, "--make-view", f"echo {site.source}/.snap/_night_*", "--cross-mounts", *FEW)
     assert b"a/scratch/file" in repo.paths()
+
+
+def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, site, slow):
+    for name in ("ann/goes", "ann/stays"):
+        write(site.users / name)
+    repo.backup(site.source, *VIEWS, *FEW)
+    (slow / "ann/goes").unlink()
+    assert repo.backup(site.source, *VIEWS, *FEW)["files"] == 1
+
+
+def test_a_write_by_a_client_with_a_slow_clock_is_saved_within_four_periods(repo, site, slow):
+    def night(days):
+        repo.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", f"+{days}d"]
+        return repo.backup(site.source, "--rescan-every", "7d", *FEW)["files_read"]
+
+    write(site.users / "table", b"before")
+    with (site.source / "table").open("rb"):  # a client that has the file to itself would stamp it
+        for days in (0.1, 0.2):
+            night(days)
+        with (slow / "table").open("r+b") as file:
+            file.write(b"after.")
+        assert night(22) == 1
+    assert repo("dump", "latest", "table").out == b"after."
+    # Its stamp was over a day old at that reading, so it is in doubt no longer.
+    night(23)
+    assert night(44) == 0
+
+
+def test_a_layout_that_was_removed_does_not_come_back(repo, site):
+    (site.users / "scratch").mkdir()
+    os.setxattr(site.users / "scratch", "ceph.dir.layout", LAYOUT)
+    # No client's clock is that slow, so nothing else puts the directory's times in doubt.
+    repo.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "+2d"]
+    repo.backup(site.source, *VIEWS, *FEW)
+    os.removexattr(site.users / "scratch", "ceph.dir.layout")
+    repo.backup(site.source, *VIEWS, *FEW)
+    copy = site.source.with_name("copy")
+    repo("restore", "latest", copy, *FEW)
+    assert run("getfattr", "--name", "ceph.dir.layout", copy / "scratch", code=None).code == 1

@@ -51,6 +51,21 @@ def test_a_view_that_is_deleted_during_the_run_gives_no_snapshot(repo, home):
     assert_restores_as(repo, home)
 
 
+def test_what_is_kept_of_a_view_that_has_failed_its_check_proves_nothing(repo, home, clock):
+    clock.skip(3600)
+    view = snapshot(home, home.parent / "view", "-r")
+    with held_at(view / "a/b/f0", repo, view, "--name", "home") as backup:
+        run("btrfs", "property", "set", view, "ro", "false")
+        write(view / "a/new")
+    backup.wait(1)
+    repo("abort", "home", "--keep")
+    assert [(line["verdict"], line["proof"]) for line in repo.json("snapshots")] == [("incomplete", "listing")]
+    later = snapshot(home, home.parent / "later", "-r")
+    nights = [repo.backup(later, "--name", "home", *FEW) for _ in range(2)]
+    assert [(night["verdict"], night["files_read"]) for night in nights] == [("complete", 3), ("complete", 0)]
+    assert_restores_as(repo, home)
+
+
 def test_a_view_that_is_changed_during_the_run_gives_no_snapshot(repo, home):
     view = snapshot(home, home.parent / "view", "-r")
     with held_at(view / "a/b/f0", repo, view) as backup:

@@ -1,0 +1,14 @@
+# A directory that moved under standing times vanished
+
+**Found by** renames in the middle of a backup, on a real mergerfs and by a client of CephFS with a slow clock. The snapshot was
+`complete` without the directory's untouched files, and listed nothing.
+
+**Cause.** The passes took equal times for proof of a listing. A union shows only its first disk's, and a stamp never goes back.
+
+**Fix.** Where [a change need not have moved them](../../what-times-prove.md), the source adds a hash of the names to a directory's
+stamp. Whether a stamp is young goes by the start of the walk, so that it gets a hash either every time or never.
+
+**Left.** A directory of over 100,000 names is still judged by its times, since the hash is taken in one call. So is every directory in
+a rescan that takes several nights, which keeps no stamps of its own.
+
+**Test:** `test_a_directory_that_moves_on_the_second_disk_during_the_walk_is_found`.

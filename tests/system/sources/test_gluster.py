@@ -1,0 +1,109 @@
+"""A real GlusterFS. Users work through one client, and Sheaf reads through another."""
+
+import os
+import time
+
+import pytest
+
+from conftest import require
+from mounts import needs_root
+from odd_sources import FEW, fill, listed, saved
+from pools import Gluster
+from programs import run, wait_until
+from trees import MIB, write
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def start(owned):
+    for program in ("glusterfs", "faketime"):
+        require(program, "./dev installs it")
+    return lambda **options: owned(Gluster, **options)
+
+
+def under_clock(offset):
+    return "env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", offset
+
+
+def night(repo, gluster, days, *options, code=0):
+    """So many days from now, when all stamps are old. The client's cache has run out, as it has after a day."""
+    cached = time.monotonic() + 1.5
+    wait_until(lambda: time.monotonic() > cached, "the cache to run out")
+    repo.prefix = list(under_clock(f"+{days}d"))
+    return repo.backup(gluster.path / "site", *FEW, *options, code=code)
+
+
+def acl(path):
+    return run("getfacl", "--omit-header", "--numeric", path).stdout
+
+
+def test_a_brick_that_is_down_is_missed_from_the_first_night_on(repo, start):
+    gluster = start()
+    fill(gluster.other / "site/ann", 20)
+    gluster.stop_brick(1)
+    assert night(repo, gluster, 1, code=3)["verdict"] == "partial"
+    gluster.start_brick(1)
+    assert night(repo, gluster, 2)["files"] == 20
+    (gluster.other / "site/ann/f0").unlink()
+    gluster.stop_brick(0)
+    assert night(repo, gluster, 3, code=3)["files"] == 20
+    gluster.start_brick(0)
+    assert night(repo, gluster, 4)["files"] == 19
+
+
+def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, start):
+    gluster = start()
+    fill(gluster.other / "site/ann")
+    slow = gluster.mount("slow", under=under_clock("-1h"))
+    night(repo, gluster, 0.1)
+    (slow / "site/ann/f0").unlink()
+    assert night(repo, gluster, 1)["files"] == 2
+
+
+def test_a_file_that_another_client_has_renamed_has_only_its_new_name(repo, start):
+    gluster = start()
+    site = fill(gluster.other / "site")
+    night(repo, gluster, 1)
+    (site / "f0").rename(site / "thesis")
+    (site / "f1").rename(site / "f2")
+    night(repo, gluster, 2)
+    assert {name: saved(repo, name) for name in ("thesis", "f2")} == {"thesis": b"site 0", "f2": b"site 1"}
+    assert not {b"f0", b"f1"} & set(repo.paths())
+
+
+def test_changed_acls_are_saved_though_they_move_no_time(repo, start, tmp_path):
+    gluster = start()
+    file = write(gluster.other / "site/project/file", b"text")
+    run("setfacl", "-m", "u:1001:r,u:1002:r", file, file.parent)
+    for days in (1, 2):
+        night(repo, gluster, days)
+    run("setfacl", "-x", "u:1002", file, file.parent)
+    assert night(repo, gluster, 3)["files_read"] == 0
+    repo("restore", "latest", tmp_path / "copy", *FEW)
+    assert (acl(tmp_path / "copy/project"), acl(tmp_path / "copy/project/file")) == (acl(file.parent), acl(file))
+
+
+def test_an_acl_that_the_mount_lists_and_refuses_is_a_lack(repo, start, tmp_path):
+    gluster = start(acl=False)
+    site = fill(gluster.other / "site")
+    run("setfacl", "-m", "u:1001:rw", site / "f0")
+    night(repo, gluster, 1, code=None)
+    assert listed(repo) == {b"f0"}
+    remarks = repo("restore", "latest", tmp_path / "copy", *FEW, "--json", code=3).lines("remark")
+    assert [(line["kind"], line["path"]) for line in remarks] == [("inexact", "f0")]
+
+
+def test_a_write_into_a_later_shard_is_saved_within_four_periods(repo, start):
+    gluster = start(shards=True)
+    image = write(gluster.other / "site/image", os.urandom(5 * MIB))
+    every = ("--rescan-every", "7d")
+    assert any("shard" in caveat for caveat in night(repo, gluster, 1, *every)["caveats"])
+    night(repo, gluster, 2, *every)
+    with image.open("r+b") as file:
+        file.seek(4 * MIB + 1)
+        file.write(b"new bytes")
+        file.flush()
+        os.fsync(file.fileno())
+    assert [night(repo, gluster, days, *every)["files_read"] for days in (3, 23)] == [0, 1]
+    assert saved(repo, "image") == image.read_bytes()

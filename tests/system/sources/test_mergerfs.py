@@ -1,0 +1,98 @@
+"""A real mergerfs, which shows no error for a disk that has gone, and only the first disk's times."""
+
+import shutil
+
+import pytest
+
+from conftest import require
+from mounts import needs_root
+from odd_sources import FEW, fill, held_at, saved
+from pools import Union
+from trees import write
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def union(owned, tmp_path):
+    """Three files on each of two disks."""
+    require("mergerfs", "./dev installs it")
+    made = owned(Union, "a", "b", path=tmp_path / "site/pool")
+    write(made.disk("a") / "ann/gate", b"text")
+    fill(made.disk("a") / "ann/data", 2)
+    fill(made.disk("b") / "ann/data/run")
+    return made
+
+
+def held_before_data(repo, union):
+    """When `ann` has been listed, and `ann/data` has not."""
+    gate = write(union.disk("a") / "ann/gate", b"changed")
+    return held_at(gate, repo, union.path, "--json", reads=0)
+
+
+def night(repo, *source, code=0):
+    summary = repo.backup(*source, *FEW, code=code)
+    return summary["verdict"], summary["files"]
+
+
+@pytest.mark.parametrize("crossed", [False, True])
+def test_a_disk_whose_size_the_system_disk_makes_up_for_loses_no_file(repo, union, crossed):
+    source = (union.path.parent, "--cross-mounts") if crossed else (union.path,)
+    assert night(repo, *source) == ("complete", 6)
+    union.unplug("b")
+    (union.path / "ann/data/f0").unlink()
+    for _ in range(2):
+        assert night(repo, *source, code=3) == ("partial", 6)
+    union.plug("b", union.disk("b"))
+    assert night(repo, *source) == ("complete", 5)
+
+
+@pytest.mark.parametrize("nights_before", [0, 1])
+def test_a_disk_that_goes_during_the_walk_is_missed(repo, union, nights_before):
+    for _ in range(nights_before):
+        night(repo, union.path)
+    with held_before_data(repo, union) as backup:
+        union.unplug("b")
+    summary = backup.wait(3).lines("summary")[0]
+    assert (summary["verdict"], summary["files"]) == ("partial", 6 if nights_before else 3)
+    union.plug("b", union.disk("b"))
+    assert night(repo, union.path) == ("complete", 6)
+
+
+def test_a_new_disk_ends_the_doubt_only_when_it_has_all_the_files(repo, union):
+    night(repo, union.path)
+    union.unplug("b")
+    new = union.make_disk("new")
+    union.plug("b", new)
+    assert night(repo, union.path, code=3) == ("partial", 6)
+    write(new / "ann/data/run/f0", b"run 0")
+    assert night(repo, union.path, code=3) == ("partial", 6)
+    repo("forget", "--keep-last", 1)
+    assert saved(repo, "ann/data/run/f2", code=None) == b"run 2"
+    shutil.copytree(union.disk("b"), new, dirs_exist_ok=True)
+    assert night(repo, union.path) == ("complete", 6)
+    (union.path / "ann/data/run/f0").unlink()
+    assert night(repo, union.path) == ("complete", 5)
+
+
+def test_a_disk_that_was_added_is_sound_and_is_missed_though_none_of_its_files_was_saved(repo, union):
+    night(repo, union.path)
+    union.add("c")
+    (union.path / "ann/data/run/f0").unlink()
+    assert night(repo, union.path) == ("complete", 5)
+    fill(union.disk("c") / "ann/new")
+    union.unplug("c")
+    for _ in range(2):
+        assert night(repo, union.path, code=3) == ("partial", 5)
+    for options in (["--accept-missing"], []):
+        assert night(repo, union.path, *options) == ("complete", 5)
+    union.plug("c", union.disk("c"))
+    assert night(repo, union.path) == ("complete", 8)
+
+
+def test_a_directory_that_moves_on_the_second_disk_during_the_walk_is_found(repo, union):
+    with held_before_data(repo, union) as backup:
+        (union.disk("b") / "ann/data/run").rename(union.disk("b") / "moved")
+    summary = backup.wait().lines("summary")[0]
+    assert (summary["verdict"], summary["files"]) == ("complete", 6)
+    assert saved(repo, "moved/f0") == b"run 0"
