@@ -10,8 +10,8 @@ namespace sheaf {
 // One large object, written in parts. Nobody sees any of it before commit() has been called.
 //
 // For one fiber, but for putPart(). A call that throws Error(kUnavailable) may be repeated. Error(kNotFound) means that
-// the store has dropped the parts, as it may after a long pause, and that the object must be written anew under another
-// key.
+// the parts are lost, and that the object must be written anew under another key: the store has dropped them, as it may
+// after a long pause, or has left one unanswered.
 class Upload {
  public:
   // Of every part but the last.

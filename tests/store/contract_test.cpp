@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/retry.h"
 #include "store/fixtures.h"
 #include "store/store.h"
 
@@ -22,6 +23,16 @@ class StoreContract : public testing::TestWithParam<std::string> {
     Sizes sizes;
     store_->list(folder, [&](const Store::Entry& entry) { EXPECT_TRUE(sizes.emplace(entry.key, entry.size).second); });
     return sizes;
+  }
+
+  // It begins anew if the parts are lost, as they are once one has had no answer.
+  void uploadTo(const std::string& key, const std::function<void(Upload&)>& add_parts) {
+    const auto write = [&] {
+      const std::unique_ptr<Upload> upload = store_->begin(key);
+      add_parts(*upload);
+      upload->commit();
+    };
+    for (int losses = 0; !tolerate(Fault::kNotFound, write); ++losses) ASSERT_LT(losses, 8);
   }
 
   ScratchPath scratch_;
@@ -62,16 +73,17 @@ TEST_P(StoreContract, StartsEmpty) {
 TEST_P(StoreContract, ShowsAnUploadOnlyOnceItIsCommitted) {
   runFibers([&] {
     store_->put("config", "x");
-    const std::unique_ptr<Upload> upload = store_->begin("packs/run/a");
     Bytes whole;
-    for (const size_t size : {Upload::kLeastPartBytes + 1, Upload::kLeastPartBytes, size_t{3}}) {
-      const Bytes part = randomBytes(size);
-      upload->append(part);
-      whole.resize(roundUp(whole.size(), upload->alignment()));
-      whole += part;
-    }
-    EXPECT_EQ(listed("packs/"), Sizes());
-    upload->commit();
+    uploadTo("packs/run/a", [&](Upload& upload) {
+      whole.clear();
+      for (const size_t size : {Upload::kLeastPartBytes + 1, Upload::kLeastPartBytes, size_t{3}}) {
+        const Bytes part = randomBytes(size);
+        upload.append(part);
+        whole.resize(roundUp(whole.size(), upload.alignment()));
+        whole += part;
+      }
+      EXPECT_EQ(listed("packs/"), Sizes());
+    });
     EXPECT_TRUE(store_->get("packs/run/a") == whole);
 
     const std::unique_ptr<Upload> aborted = store_->begin("packs/run/b");
@@ -84,15 +96,16 @@ TEST_P(StoreContract, ShowsAnUploadOnlyOnceItIsCommitted) {
 TEST_P(StoreContract, TakesEvenPartsInAnyOrderAndInPieces) {
   runFibers([&] {
     store_->put("config", "x");
-    const std::unique_ptr<Upload> upload = store_->begin("packs/run/a");
-    const size_t size = upload->evenPartBytes();
+    const size_t size = store_->begin("packs/run/a")->evenPartBytes();
     const Bytes whole = randomBytes(2 * size + 3 * kMiB);
     if (size == 0) store_->put("packs/run/a", whole);
-    parallelFor(size == 0 ? 0 : 3, 3, [&](size_t i) {
-      const ByteView part = ByteView(whole).substr((2 - i) * size, size);
-      upload->putPart(2 - i, std::array{part.substr(0, 7), part.substr(7, kMiB), part.substr(kMiB + 7)});
-    });
-    if (size > 0) upload->commit();
+    const auto putParts = [&](Upload& upload) {
+      parallelFor(3, 3, [&](size_t i) {
+        const ByteView part = ByteView(whole).substr((2 - i) * size, size);
+        upload.putPart(2 - i, std::array{part.substr(0, 7), part.substr(7, kMiB), part.substr(kMiB + 7)});
+      });
+    };
+    if (size > 0) uploadTo("packs/run/a", putParts);
     EXPECT_TRUE(store_->get("packs/run/a") == whole);
     for (const size_t offset : {size_t{5}, whole.size() - 2 * kMiB})
       EXPECT_TRUE(store_->getBulk("packs/run/a", offset, 2 * kMiB).view() == ByteView(whole).substr(offset, 2 * kMiB));

@@ -1,5 +1,7 @@
 # A part that was sent again lost its object
 
+The mend below was not enough, and [another](a-part-without-an-answer.md) has replaced it.
+
 **Found by** [the second full run of a week at full size](../../a-week-at-full-size.md#the-second-full-run-failed). MinIO had confirmed a segment of 8 MB, and then could not read it. All four drives had its metadata, and one had its part.
 That was one of about 24,000 objects with parts on disk. No fault had been made in the store, which was at its limit. The run stopped, since it needed the segment. A bundle would not have been read, so the snapshot would have been `complete`, and only `check --read-data` would have told.
 

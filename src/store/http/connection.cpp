@@ -163,7 +163,6 @@ int HttpConnection::seek(void* self, curl_off_t offset, int origin) {
 // The server may have closed the connection after it took the request.
 int HttpConnection::beforeSending(void* self, char* /*to*/, char* /*from*/, int /*to_port*/, int /*from_port*/) {
   auto& connection = *static_cast<HttpConnection*>(self);
-  connection.response_.follows_unanswered = connection.begun_;
   return std::exchange(connection.begun_, true) && connection.once_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
 }
 

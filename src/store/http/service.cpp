@@ -178,10 +178,6 @@ bool HttpService::attempt(Endpoint& endpoint, Call& call, bool is_extra, HttpRes
   const Instant sent = now();
   Duration quiet{};
   response = exchange(endpoint, call, quiet);
-  response.follows_unanswered |= call.was_unanswered;
-  // With 502 or 504 a balancer has answered in the server's place.
-  call.was_unanswered = response.follows_unanswered || (response.status == 0 && !response.unsent) ||
-                        response.status == 502 || response.status == 504;
   if (call.better != nullptr) return false;
   const std::optional<std::string> failure =
       response.status == 0 ? response.failure : options_.refusal(call.request, response);
@@ -270,7 +266,6 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
   }
   HttpResponse response = connection->takeResponse();
   response.endpoint = indexOf(endpoint);
-  response.has_overtaken = call.has_left_late || call.moves > 0;
   // One that has failed would only hold on to descriptors, which may be what it lacked.
   if (response.status == 0) return response;
   if (response.status < 500) {
@@ -289,8 +284,11 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
 void HttpService::throwIfUndecided(const Endpoint& endpoint, const HttpRequest& request,
                                    const HttpResponse& response) const {
   if (!response.begun || (options_.is_declined && options_.is_declined(request, response))) return;
-  throw WriteBlocked(fmt::format("{} at {}{} has left a write undecided: {}", options_.name, endpoint.url,
-                                 endpoint.route, response.status == 0 ? response.failure : endpoint.failure));
+  if (request.follows_refusals && options_.is_own_refusal && options_.is_own_refusal(response)) return;
+  const std::string message = fmt::format("{} at {}{} has left a write undecided: {}", options_.name, endpoint.url,
+                                          endpoint.route, response.status == 0 ? response.failure : endpoint.failure);
+  if (request.follows_refusals) throw KeySpent(message);
+  throw WriteBlocked(message);
 }
 
 void HttpService::throwIfBlocked(const Endpoint& endpoint, Call& call) {
@@ -354,8 +352,8 @@ void HttpService::probeAround(Endpoint& endpoint) {
 // Pays for the next attempt if so.
 bool HttpService::shouldLeave(Endpoint& endpoint, Call& call, Instant quiet_since) {
   const Duration quiet = now() - quiet_since;
-  const bool may_move =
-      !call.request.once && call.moves < kMaxDoublings && quiet >= kOvertakenSilence * (1 << call.moves);
+  const bool may_move = (!call.request.once || call.request.when_late == WhenLate::kSpendsKey) &&
+                        call.moves < kMaxDoublings && quiet >= kOvertakenSilence * (1 << call.moves);
   Endpoint* better = may_move ? overtaker(call.request, quiet_since) : nullptr;
   const int doubling = 1 << call.stalls;
   const Duration tolerated = kSilenceInUsualDelays * usual_delay_.value();

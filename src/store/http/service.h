@@ -43,6 +43,8 @@ class HttpService {
     std::function<std::optional<std::string>(const HttpRequest&, const HttpResponse&)> refusal;
     // Whether a refusal shows that the server has done nothing of the request. Optional.
     std::function<bool(const HttpRequest&, const HttpResponse&)> is_declined;
+    // Whether a refusal is the service's own, so that it has ended the request. Optional.
+    std::function<bool(const HttpResponse&)> is_own_refusal;
     // Whether a refusal shows that its endpoint is not of this service at all. It is then left alone for long.
     // Optional.
     std::function<bool(const HttpResponse&)> is_foreign;
@@ -104,7 +106,6 @@ class HttpService {
     bool repeat_paid = false;  // its next attempt may go
     unsigned stalls = 0;
     bool has_left_late = false;
-    bool was_unanswered = false;
     unsigned moves = 0;        // after being overtaken
     Instant advanced = now();  // when it last got further than it had before
     uint64_t furthest = 0;

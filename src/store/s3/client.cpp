@@ -37,6 +37,7 @@ S3Client::S3Client(std::string_view location, const AwsProfile& profile)
                 .stall_limit = kStallLimit,
                 .refusal = s3Refusal,
                 .is_declined = s3Declines,
+                .is_own_refusal = isStoresOwnRefusal,
                 .block_limit = kBlockLimit,
                 .write_witness = std::bind_front(&S3Client::writeWitness, this),
                 .warn = warnUser,

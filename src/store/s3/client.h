@@ -18,12 +18,9 @@ class S3Client {
   HttpService& service() { return service_; }
   bool hasSeenBucket() const { return bucket_seen_; }
   bool hasSeenVersions() const { return versioned_; }
-  // These three go by a server's own word, since a balancer in front of MinIO may give any other.
+  // These two go by a server's own word, since a balancer in front of MinIO may give any other.
   bool bearsRepeatedWrites() const { return server_ == "AmazonS3" || server_.starts_with("Ceph Object Gateway"); }
   bool speaksWithMinio() const { return server_.starts_with("MinIO"); }
-  // A part that comes late replaces the same bytes before the completion, or finds no upload. Other servers may free
-  // what the object is being made of. MinIO first deletes the part that is there.
-  bool keepsPartsFromCompletions() const { return server_ == "AmazonS3"; }
   bool leavesBlockedWrites() const { return leaves_blocked_writes_; }
   void leaveBlockedWrites() { leaves_blocked_writes_ = true; }
 

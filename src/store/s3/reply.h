@@ -47,6 +47,8 @@ bool ignoresCrc32c(const HttpResponse& response);
 
 // The code of the error that is the response's body. It may follow a status of 200.
 std::string errorCodeIn(const HttpResponse& response);
+// Whether the store itself has ended the request with an error, and not something in its place.
+bool isStoresOwnRefusal(const HttpResponse& response);
 // Whether the store says that it has not taken the request on. After any other refusal it may have done it all.
 bool s3Declines(const HttpRequest& request, const HttpResponse& response);
 

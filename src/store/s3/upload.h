@@ -27,16 +27,15 @@ struct S3Object {
   std::function<HttpResponse(const char* method, const std::string& query, std::vector<std::string> headers,
                              const char* result)>
       send;
-  // The same for a part, with the headers that guard it.
+  // The same for a part, with the headers that guard it. Throws WriteBlocked once a sending has ended without the
+  // store's own answer. It is KeySpent unless the store is sitting on the key.
   std::function<HttpResponse(const std::string& query, const std::vector<std::string>& checksums,
-                             std::span<const ByteView> part)>
+                             std::span<const ByteView> part, WhenLate when_late)>
       send_part;
   // Sends it once. False if the store has dropped the upload. Throws WriteBlocked if nobody knows what came of it.
   std::function<bool(const S3Completion& completion)> complete;
   // After either, whether another upload may take this one's place.
   std::function<bool()> may_begin_again;
-  // Whether the completed object has the part that begins there. If not, the object must be written again.
-  std::function<bool(uint64_t offset)> verify_part;
 };
 
 std::unique_ptr<Upload> makeS3Upload(S3Object object);

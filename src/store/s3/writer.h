@@ -33,7 +33,6 @@ class S3Writer {
   S3Object object(const std::string& key);
   // SeaweedFS answers a second completion by freeing the parts, which are the object's bytes.
   bool completeOnce(const std::string& key, const S3Completion& completion);
-  bool verifyPart(const std::string& key, uint64_t offset);
   bool seemsToExist(const std::string& key);
   bool hasMade(const std::string& key, const S3Completion& completion);
   bool mayBeObject(const Store::OpenUpload& upload);

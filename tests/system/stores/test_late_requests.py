@@ -37,13 +37,12 @@ def requests_of(proxies):
 
 
 @pytest.mark.parametrize("pattern, is_sent_again", [
-    (r"GET .*/segments/", True), (r"POST .*/packs/.*uploads=", True), (r"PUT .*/packs/.*partNumber", True),
+    (r"GET .*/segments/", True), (r"POST .*/packs/.*uploads=", True), (r"PUT .*/manifests/.*partNumber", False),
     (r"PUT .*/runs/[^?]*$", False)], ids=["a read", "the start of an upload", "a part", "a plan"])
 def test_a_night_leaves_a_late_request_behind(site, tmp_path, clock, pattern, is_sent_again):
     """It lands after the night has ended, and changes nothing."""
-    # Only AWS gets a part twice, and it gets a small bundle in one request.
-    server, new = ("AmazonS3", os.urandom(6 << 20)) if "partNumber" in pattern else ("MinIO", CONTENTS[::-1])
-    repo, [proxy] = site(server=server)
+    new = CONTENTS[::-1]
+    repo, [proxy] = site()
     repo.backup(tmp_path / "tree", *SMALL)
     write(tmp_path / "tree/new", new)
     held, ended, start = [], threading.Event(), len(proxy.requests)
@@ -73,9 +72,7 @@ def test_a_night_leaves_a_late_request_behind(site, tmp_path, clock, pattern, is
 def test_what_could_bring_back_or_replace_an_object_goes_only_once(site, tmp_path, hurried_clock, server):
     repo, [proxy] = site(server=server)
     proxy.requests.clear()
-    risky = r"PUT [^?]*$|POST .*uploadId="
-    if server == "MinIO":
-        risky += "|PUT .*partNumber"  # one that comes late deletes the part that is there
+    risky = r"PUT [^?]*$|POST .*uploadId=|PUT .*partNumber"  # a part that comes late deletes the one that is there
     folders = set()
 
     def delay_some(method, path):
@@ -86,7 +83,7 @@ def test_what_could_bring_back_or_replace_an_object_goes_only_once(site, tmp_pat
 
     proxy.spoil_path = delay_some
     repo.backup(tmp_path / "tree", *SMALL)
-    completions = [request.partition("?")[0] + "?" * ("partNumber" in request)
+    completions = [request if "partNumber" in request else request.partition("?")[0]
                    for request in requests_of([proxy]) if re.match(risky, request)]
     assert len(folders) > 5 and max(collections.Counter(completions).values()) == 1
 

@@ -32,7 +32,8 @@ def once_for_each(pattern, fault):
     seen = set()
 
     def spoil(method, path):
-        request = method + " " + path
+        # A part that has had no answer goes to a new upload.
+        request = method + " " + path.partition("&uploadId=")[0]
         first = re.search(pattern, request) and request not in seen
         seen.add(request)
         return fault if first else None
@@ -50,35 +51,6 @@ def test_no_key_is_written_twice_when_answers_are_lost(saved, proxy, tmp_path):
     saved("forget", "--keep-last", 1, "--prune")
     assert any("/packs/" in key for key in versions(proxy)) and set(versions(proxy).values()) == {1}
     saved("check", "--read-data")
-
-
-@hurried
-@pytest.mark.parametrize("folder", ["packs", "pack-tables"])
-def test_no_snapshot_uses_an_object_that_a_repeated_part_has_spoilt(saved, proxy, tmp_path, folder):
-    struck, spoilt = [], set()
-
-    def spoil(method, path):
-        key, _, query = path.partition("?")
-        if not struck and method == "PUT" and key.startswith(f"/sheaf/{folder}/") and "partNumber=1&" in query:
-            struck.append(key)
-            spoilt.add(key)
-            return "lose"
-        if query == "uploads=":
-            spoilt.discard(key)
-        if method != "GET" or key not in spoilt:
-            return None
-        headers = next(headers for _, asked, headers in reversed(proxy.requests) if asked == path)
-        is_in_first_part = int(re.match(r"bytes=(\d+)", headers.get("range", "bytes=0"))[1]) < 8 << 20
-        return (503, "SlowDownRead") if is_in_first_part else None
-    proxy.spoil_path = spoil
-    contents = random.Random(1).randbytes(12 << 20)
-    write(tmp_path / "tree" / "new", contents)
-    assert saved.backup(tmp_path / "tree", *SMALL)["verdict"] == "complete"
-    proxy.requests.clear()
-    proxy.spoil_path = lambda *_: None
-    assert saved("dump", "latest", "new").out == contents
-    read = {path.partition("?")[0] for method, path, _ in proxy.requests if method == "GET"}
-    assert struck and any(f"/{folder}/" in key for key in read) and not read & spoilt
 
 
 @pytest.mark.parametrize("folder", ["runs", "resume", "history"])

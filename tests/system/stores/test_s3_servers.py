@@ -41,7 +41,15 @@ def saved(owned, minio, proxy, tmp_path):
 
 
 def test_a_web_page_is_neither_an_upload_nor_an_object(minio, proxy):
-    proxy.spoil = lambda number, _: "page" if number % 3 == 1 else None
+    struck = set()
+
+    def spoil_first_of_each(method, path):
+        request = method, path.partition("uploadId=")[0]
+        is_first = request not in struck
+        struck.add(request)
+        return "page" if is_first else None
+
+    proxy.spoil_path = spoil_first_of_each
     contract("store", through(proxy), minio.env, "ReturnsObjectsOfEverySize*")
     assert sum(method == "PUT" for method, _, _ in proxy.requests) > 5
 
