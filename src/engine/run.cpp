@@ -11,7 +11,11 @@ namespace sheaf {
 namespace {
 
 // Every stage writes the run's record again, and etcd takes no value much over a megabyte.
-constexpr size_t kMaxBytesInLedger = 16 * kKiB;
+// Longer parameters and results go to the store. Tests make all go there.
+size_t mostBytesInLedger() {
+  static const bool is_test = std::getenv("SHEAF_TEST_SMALL_RECORDS") != nullptr;  // NOLINT(concurrency-mt-unsafe)
+  return is_test ? 0 : 16 * kKiB;
+}
 
 // Raise a kind's revision whenever its runs' records change their encoding or their meaning: parameters, stages, tasks
 // or working tables. Raise them all if the engine's own do: checkpoints or frames.
@@ -178,7 +182,7 @@ Run openRun(Workspace& workspace, const std::string& name, const std::string& ki
   if (!plain) run.stage_object = RunRecords(workspace, run).put(encode(StagePlan{start}));
   // Those may name files, and no erasure reaches a ledger's old values.
   const bool has_names = workspace.ledger.keepsOldValues() && (kind == "backup" || kind == "extract");
-  const bool opened = has_names || run.parameters.size() > kMaxBytesInLedger
+  const bool opened = has_names || run.parameters.size() > mostBytesInLedger()
                           ? swapWithLongParameters(workspace, run, version)
                           : prepareSwap(workspace, runKey(name), version, run)().has_value();
   return opened ? run : findRun(workspace, name).value_or(Run{.name = name, .state = Run::kAborted});
@@ -191,7 +195,7 @@ Bytes loadParameters(Workspace& workspace, const Run& run) {
 
 void setResult(Workspace& workspace, Run& run, Bytes result) {
   // A backup's does not grow with the repository, and its own tidying would remove it.
-  if (result.size() <= kMaxBytesInLedger || run.kind == "backup") return void(run.result = std::move(result));
+  if (result.size() <= mostBytesInLedger() || run.kind == "backup") return void(run.result = std::move(result));
   run.result_object = stored::kLogCopies.folder(run.id) + "result-" + randomName();
   workspace.store.put(run.result_object, workspace.sealer.seal(run.result_object, result));
 }
