@@ -388,6 +388,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A copy published on an old seal](copies/a-copy-published-on-an-old-seal.md)
 - [`sheaf -r COPY` took the origin's configured ledger](copies/a-copy-took-the-configured-ledger.md)
 - [A damaged last copy kept every later night out of the vault](copies/a-damaged-last-copy-stopped-all-pulls.md)
+- [One junk object made `lock` accept the loss of a snapshot](copies/a-junk-entry-blinded-lock.md)
 - [After one large pull, every later `copy` failed](copies/a-large-pull-stopped-all-later-ones.md)
 - [A vault never got some of a class's months](copies/a-vault-never-got-a-months-extract.md)
 - [An origin shortened the life of a vault's snapshots](copies/an-origin-shortened-the-life-of-a-vaults-snapshots.md)

@@ -203,8 +203,7 @@ class Check final : public Program {
     findings.forEachFile([&](const DamagedFile&) { ++record.damaged_files; });
     std::set<PackId> suspects = findings.damagedPacks();
     // Then a block that no catalog has led to may yet be in use.
-    const bool is_blind =
-        record.problems > 0 && (counter(last.counters, kUnaudited) > 0 || !decode<State>(last.state).problems.empty());
+    const bool is_blind = record.problems > 0 && findings.isBlind(last.counters);
     const std::set<PackId> read = is_blind ? std::set<PackId>() : parameters_.suspects;
     const bool stays_cut = leavesSuspects(is_blind);
     record.is_cut = suspects.size() == kMostSuspects || stays_cut;

@@ -83,6 +83,8 @@ class CheckFindings {
   size_t snapshots() const;
   // Those of `listing` that were published after the check began, forgotten or not.
   std::set<std::string> missed(const std::vector<Listed>& listing) const;
+  // Whether there is a snapshot that it could not read and audit. `counters` are those of its run.
+  bool isBlind(const Counters& counters) const;
   // By an erasure, whose editions it has not seen.
   bool isOvertaken() const;
   // Whether it has set a finding aside with a forgotten snapshot, and has not seen a later one that may share the

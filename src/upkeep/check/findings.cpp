@@ -94,6 +94,10 @@ std::set<std::string> CheckFindings::missed(const std::vector<Listed>& listing) 
   return any_kept ? ids : std::set<std::string>();
 }
 
+bool CheckFindings::isBlind(const Counters& counters) const {
+  return counter(counters, kUnaudited) > 0 || !state_->run.problems.empty();
+}
+
 bool CheckFindings::isOvertaken() const {
   return std::ranges::any_of(state_->run.snapshots,
                              [&](const SnapshotInfo& info) { return state_->superseded.hasLaterEdition(info); });

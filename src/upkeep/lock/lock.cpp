@@ -127,7 +127,8 @@ class Locker {
     Landmarks before(store_);
     // A copy's first pull makes it anew.
     if (before.snapshots.empty() && !last_) return {};
-    if (last_) last_kept_ = KeptSnapshots(snapshotKeysIn(*last_));
+    if (last_) last_entries_ = snapshotKeysIn(*last_);
+    last_kept_ = KeptSnapshots(last_entries_);
     for (listings_ = 1; listings_ <= kMostListings; ++listings_) {
       outwaitListingLag(store_, "so that the inventory lacks nothing");
       openDrafts();
@@ -250,7 +251,7 @@ class Locker {
     std::optional<InventoryCheck> found = options_.check(path);
     report_.is_unverified = !found;
     if (!found || found->problems.empty()) return;
-    if (!found->is_blind || !has_dropped_contents_) {
+    if (!found->is_blind) {
       for (const InventoryCheck last = options_.check(last_->path()).value(); const std::string& old : last.problems)
         report_.old_problems += found->problems.erase(old);
     }
@@ -270,7 +271,7 @@ class Locker {
                .removed = removedSources(landmarks),
                .emptied = emptiedFolders(landmarks, landmarks),
                .losses = losses_};
-    has_dropped_ = has_dropped_contents_ = is_overtaken_ = false;
+    has_dropped_ = is_overtaken_ = false;
     std::vector<Chosen> batch;
     const auto add = [&](std::optional<Chosen> chosen) {
       if (chosen) batch.push_back(std::move(*chosen));
@@ -284,6 +285,7 @@ class Locker {
       if (old && old->key == newest.key) {
         add(choose(*std::exchange(old, nextOld()), newest));
       } else if (isWanted(newest, landmarks)) {
+        has_dropped_ |= mayOutweighKept(newest.key);
         add(Chosen{newest});
       }
     });
@@ -300,13 +302,19 @@ class Locker {
     renewEach(std::move(batch));
   }
 
+  // A tombstone, or the entry of a later edition, hides what the last inventory has of a snapshot.
+  bool mayOutweighKept(std::string_view either) const {
+    const std::string key(firstOfPair(either));
+    if (!stored::kSnapshots.has(key) || isHold(key) || last_entries_.contains(key)) return false;
+    return std::ranges::any_of(parseKeys({key}),
+                               [&](const Listed& listed) { return last_kept_.ids.contains(listed.id); });
+  }
+
   bool isWanted(const StoredVersion& version, const Landmarks& landmarks) const {
     const std::string key(firstOfPair(version.key));
     if (version.removes) return false;
     if (!stored::kSnapshots.has(key)) return !isNeverLocked(key);
-    const auto wasKept = [&](const Listed& listed) { return last_kept_.ids.contains(listed.id); };
-    if (dropsNothing() && key.ends_with(kTombstoneSuffix) && std::ranges::any_of(parseKeys({key}), wasKept))
-      return false;
+    if (dropsNothing() && mayOutweighKept(key)) return false;
     return landmarks.holds.contains(key) || landmarks.snapshots.contains(key);
   }
 
@@ -320,7 +328,6 @@ class Locker {
     if (dropsNothing()) return Chosen{old};
     ++report_.gone;
     has_dropped_ = true;
-    has_dropped_contents_ |= kindOfKey(old.key).holds_contents;
     return std::nullopt;
   }
 
@@ -426,14 +433,14 @@ class Locker {
   Config config_;
   std::optional<Inventory> last_;
   std::list<Inventory> drafts_;
+  std::set<std::string> last_entries_;  // its keys in the list of snapshots
   KeptSnapshots last_kept_;
   std::optional<Error> refusal_;
   bool is_overwritten_ = false;  // as an earlier listing has shown
   std::vector<std::string> losses_;
   size_t listings_ = 0;
-  // Of the present listing: it has left out a version of the last inventory; a new one has gone before its lock.
+  // Of the present listing: it leaves out or hides a version of the last inventory; a new one has gone before its lock.
   bool has_dropped_ = false;
-  bool has_dropped_contents_ = false;
   bool is_overtaken_ = false;
   LockReport report_;
 };
@@ -447,7 +454,7 @@ InventoryCheck judgeInventory(Repository& repository, CheckFindings& findings, c
   };
   findings.forEachProblem(add);
   checkRecords(repository, findings, add);
-  found.is_blind = counter(counters, kUnaudited) > 0 || found.problems.size() == kMostCompared;
+  found.is_blind = findings.isBlind(counters) || found.problems.size() == kMostCompared;
   return found;
 }
 

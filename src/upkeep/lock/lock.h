@@ -14,7 +14,8 @@
 // 7. Whatever fails, every other version of the last inventory is renewed.
 // 8. No command removes the last key, or the last manifest of a snapshot that is kept. That too drops nothing.
 // 9. Only the catalogs tell a prune's deletions from others. So if they can be read, nothing leaves the inventory until
-//    a check has found no problem in the new one that the last did not have too.
+//    a check has found no problem in the new one that the last did not have too. A check that could not read
+//    every snapshot excuses none, since an old problem may hide a new loss.
 
 #include "store/inventory.h"
 #include "upkeep/check/check.h"
@@ -24,7 +25,7 @@ namespace sheaf {
 // What a plain check finds in an inventory.
 struct InventoryCheck {
   std::set<std::string> problems;
-  bool is_blind = false;  // they may hide a loss of contents, or are too many to compare
+  bool is_blind = false;  // they may hide a loss, or are too many to compare
 };
 
 // `repository` is read through the inventory, and `counters` are those of the check's run.

@@ -314,3 +314,21 @@ def test_only_the_right_password_verifies_what_has_gone(owned, minio, tmp_path):
     assert summary["gone"] == 0 and "password" in summary["losses"][0]
     summary = lock_after_prune(3).summary
     assert summary["gone"] > 0 and not summary["unverified"]
+
+
+@pytest.mark.parametrize("junk_is_old", [False, True])
+def test_a_junk_entry_excuses_no_deletion(bucket, tmp_path, junk_is_old):
+    """It passes for a later edition, so no check can read that snapshot."""
+    [entry] = re.findall("<Key>repo/(.*?)</Key>", bucket.ask("GET", ["?list-type=2&prefix=repo%2Fsnapshots%2F"],
+                                                             prefix="")[0][1])
+    if not junk_is_old:
+        bucket.lock()
+    bucket.overwrite([entry.rpartition("-")[0] + "-v9junk"])
+    first = bucket.lock(code=0 if junk_is_old else 3).summary
+    delete_all(bucket, "packs")
+    last = bucket.lock(code=3).summary
+    versions = [{tuple(row[:2]) for row in lines(Path(each["inventory"]).read_text())} for each in (first, last)]
+    assert last["losses"] and versions[0] <= versions[1]
+    if not junk_is_old:
+        bucket.sheaf("--inventory", last["inventory"], "restore", "latest", tmp_path / "out", *ONE)
+        assert contents(tmp_path / "out") == contents(bucket.home)
