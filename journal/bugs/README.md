@@ -427,6 +427,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [An erasure of nothing exited with 0](erasing/erasing-nothing-succeeded.md)
 - [`erase --owner --everywhere` took another user's copy, and her later work](erasing/erasing-took-another-users-copy.md)
 - [`erase` and `prune` exited with 0 while bytes or names stayed](erasing/erasures-that-left-bytes-unsaid.md)
+- [An erasure left names in the record of an older release's run](erasing/names-in-an-older-releases-run.md)
 - [Small faults around erasing, extracts and `~lost`](erasing/small-faults-around-erasing.md)
 - [Two finds beside erasures](erasing/two-finds-beside-erasures.md)
 

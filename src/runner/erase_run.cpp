@@ -1,6 +1,7 @@
 #include "runner/erase_run.h"
 
 #include "backup/log_lag.h"
+#include "backup/run/change_list.h"
 #include "base/retry.h"
 #include "base/warnings.h"
 #include "browse/snapshot_reader.h"
@@ -55,8 +56,11 @@ void removeReceipts(Repository& repository, const std::string& source) {
 // Only the next backup that follows a list would remove that of one which was given up.
 void removeLeftList(Repository& repository, const std::string& source) {
   Workspace workspace = workspaceOf(repository);
+  const std::vector<std::string> lists = listKeys(repository.store(), listFolder(source));
   const std::optional<Run> run = findRun(workspace, backupRunName(source));
-  if (!run || run->state != Run::kAborted || !run->legible()) return;
+  if (!run || run->state != Run::kAborted) return;
+  // Nothing tells which are those of another release's run.
+  if (!run->legible()) return repository.store().remove(lists);
   const auto parameters = decode<BackupParameters>(loadParameters(workspace, *run));
   for (const Segment& segment : parameters.changes ? parameters.changes->hints : Table()) {
     if (!segment.object.empty()) repository.store().remove({segment.object});
@@ -82,10 +86,14 @@ void editEndedRun(Repository& repository, const std::string& name, const std::fu
   Workspace workspace = workspaceOf(repository);
   const std::string key = runKey(name);
   auto [run, version] = readRecord<Run>(workspace, key);
-  if (run.live() || !run.legible() || (run.parameters.empty() && run.parameters_object.empty())) return;
-  // A ledger that was put back may name an object that later runs have removed.
-  if (!tolerate(Fault::kNotFound, [&] { run.parameters = edit(loadParameters(workspace, run)); }))
+  if (run.live() || (run.parameters.empty() && run.parameters_object.empty())) return;
+  if (!run.legible()) {
+    // Any field of another release may name files.
+    run.parameters = run.parameters_object = run.result = {};
+  } else if (!tolerate(Fault::kNotFound, [&] { run.parameters = edit(loadParameters(workspace, run)); })) {
+    // A ledger that was put back may name an object that later runs have removed.
     run.parameters = edit(encode(BackupParameters()));
+  }
   const std::string folder = stored::kParameters.folder(run.name);
   const std::vector<std::string> older = listKeys(workspace.store, folder);
   if (std::string& object = run.parameters_object; !object.empty()) {

@@ -184,3 +184,16 @@ def test_a_repair_says_that_it_cannot_verify_the_small_files_of_an_older_release
         bundle.unlink()
     repair = sheaf("-r", copy, "check", "--repair", "--from", sheaf.path, "--jobs", 1)
     assert "without a digest" in repair.stdout + repair.stderr
+
+
+@pytest.mark.parametrize("expected", ["release-0.6.0"], indirect=True)
+def test_an_erasure_empties_the_record_of_an_older_releases_run(sheaf, expected):
+    """It is encrypted, so only its size tells. Its parameters and its result take most of that, and may name files."""
+    def size():
+        return max(path.stat().st_size for path in sheaf.path.glob("ledger/*/runs/backup-tree@/*"))
+    before = size()
+    sheaf("erase", "--source", "tree", "--path", "big", "--reason", "a test")
+    assert size() < before - 500
+    sheaf("status", code=None)
+    sheaf("prune")
+    sheaf("check")
