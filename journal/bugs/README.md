@@ -437,6 +437,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [The configuration did not mean what the command line means](commands/a-file-means-the-command-line.md)
 - [A published backup had the wrong exit code](commands/a-published-backup-had-the-wrong-exit-code.md)
 - [Root's report went through another user's link](commands/a-report-through-another-users-link.md)
+- [A site's commands could read the password](commands/a-site-command-inherited-the-password.md)
 - [A summary that crashed](commands/a-summary-that-crashed.md)
 - [The advice for Lustre's mask did not outlast the failover](commands/advice-for-a-mask-that-did-not-last.md)
 - [Backups failed, and no alarm rang](commands/alarms-that-did-not-ring.md)

@@ -15,6 +15,7 @@
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "base/fiber.h"
+#include "base/spawning.h"
 #include "base/warnings.h"
 
 namespace sheaf {
@@ -67,6 +68,7 @@ class Shell {
     const Descriptor input = command.input ? fileWith(*command.input, what_) : Descriptor();
     if (input) posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
     posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
+    closeOtherDescriptors(actions);
     sigset_t signals;
     sigemptyset(&signals);
     posix_spawnattr_setsigmask(&attributes, &signals);

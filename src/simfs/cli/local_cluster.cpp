@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/retry.h"
+#include "base/spawning.h"
 #include "simfs/client/channel.h"
 
 namespace sheaf::simfs {
@@ -46,11 +47,7 @@ pid_t LocalCluster::launch(size_t server) const {
   posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, (directory + "/log").c_str(), O_WRONLY | O_CREAT | O_APPEND,
                                    0644);
   posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  // glibc 2.28 has no action that closes them all.
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
-    if (const int fd = std::stoi(entry.path().filename()); fd > STDERR_FILENO)
-      posix_spawn_file_actions_addclose(&files, fd);
-  }
+  closeOtherDescriptors(files);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);

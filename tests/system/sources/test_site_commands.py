@@ -209,3 +209,12 @@ def test_a_second_command_leaves_the_first_its_view(repo, tree, tmp_path):
     assert view.path.stat().st_ctime_ns == made
     gate.unlink()
     assert first.wait().summary["files"] == 20
+
+
+def test_a_command_inherits_no_descriptor_that_leads_to_the_password(repo, tree, tmp_path):
+    (password := tmp_path / "password").write_text(repo.env["SHEAF_PASSWORD"])
+    repo.prefix = ["sh", "-c", f'exec "$@" 7<{password}', "sh"]
+    repo.backup(tree, *ONE, "-p", "/dev/fd/7", "--changes-command", f"ls -l /proc/$$/fd/ > {tmp_path / 'seen'}",
+                env={"SHEAF_PASSWORD": None})
+    seen = (tmp_path / "seen").read_text()
+    assert " 2 -> " in seen and str(password) not in seen
