@@ -109,6 +109,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A sound log was blamed for records that the run had not read](lost-and-kept/a-log-blamed-for-unread-records.md)
 - [The guard forgot a copy that lay in `~lost`](lost-and-kept/a-lost-copy-behind-the-guard.md)
 - [An erasure left a lost file of a directory that had moved](lost-and-kept/a-lost-file-of-a-moved-directory.md)
+- [`~lost` gave files up after three days](lost-and-kept/a-wait-that-one-clock-used-up.md)
 - [One error left a directory of a list as it was](lost-and-kept/an-error-at-a-listed-directory.md)
 - [An error that outlived its directory](lost-and-kept/an-error-that-outlived-its-directory.md)
 - [Edits were forgotten after an error and a short night](lost-and-kept/edits-forgotten-after-an-error-and-a-cut.md)

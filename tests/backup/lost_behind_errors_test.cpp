@@ -109,11 +109,10 @@ TEST_P(LostBehindErrors, LackWhatIsExcluded) {
 TEST_P(LostBehindErrors, AreLeftToADoubtAfterThirtyDays) {
   afterFirstNight([&](MemorySite& site, MemoryFilesystem& filesystem, const SnapshotRows&) {
     filesystem.rename({kRoot, "project"}, {closed, "project"});
-    for (const int days : {0, 29, 0, 0}) {
+    for (const int days : {0, 29, 0, 0, 1}) {
       sleepFor(days * 24h);
       EXPECT_EQ(night(site).lost.size(), 6);
     }
-    sleepFor(24h);
     EXPECT_THAT(night(site).lostPaths(), testing::IsEmpty());
     EXPECT_EQ(unprovedCopies(site), 6);
   });

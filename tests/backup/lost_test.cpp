@@ -31,7 +31,7 @@ TEST_P(Lost, GoWithNoQuestionAfterTheirWaitAndThreeRescans) {
     int days_between;
     int nights_kept;
   };
-  for (const auto [keep_days, days_between, nights_kept] : {Scene{30, 4, 8}, {30, 45, 3}, {70, 8, 9}}) {
+  for (const auto [keep_days, days_between, nights_kept] : {Scene{30, 4, 9}, {30, 45, 3}, {70, 8, 10}}) {
     onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       site.parameters.keep_lost_seconds = keep_days * (24h / 1s);
       const ObjectId directory = makeFiles(filesystem, {kRoot, "tree"}, 5);
@@ -44,6 +44,35 @@ TEST_P(Lost, GoWithNoQuestionAfterTheirWaitAndThreeRescans) {
         EXPECT_THAT(forget(site.repository, {.policy = {{1}}}).overdue, IsEmpty());
         EXPECT_EQ(site.repository.snapshots().size(), 2);
       }
+    });
+  }
+}
+
+TEST_P(Lost, WaitAMonthWhateverOneNightsClockSays) {
+  for (const auto& [wrong_night, days_off] : {std::pair(0, -40), {4, 365}, {4, -40}, {0, 365}}) {
+    onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "tree"}, 5);
+      mount(site, GetParam());
+      site.backUp();
+      filesystem.remove({directory, "0"});
+      for (int night = 0; night < 30; ++night) {
+        site.parameters.date.reset();
+        if (night == wrong_night) site.parameters.date = Time{wallClock().seconds + days_off * (24h / 1s)};
+        ASSERT_EQ(backUpUnproved(site).lost.size(), 1) << night << " with " << days_off;
+      }
+    });
+  }
+}
+
+TEST_P(Lost, WaitAMonthFromTheEndOfANightThatStoodStill) {
+  for (const char* row : {"seal/audit", "seal/twins"}) {
+    onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "tree"}, 5);
+      mount(site, GetParam());
+      site.backUp();
+      filesystem.remove({directory, "0"});
+      beforeRow(site, row, [] { sleepFor(31 * 24h); });
+      for (int night = 0; night < 30; ++night) ASSERT_EQ(backUpUnproved(site).lost.size(), 1) << night << row;
     });
   }
 }
@@ -80,7 +109,7 @@ TEST_P(Lost, KeepNoSnapshotOnceRescansWouldHaveGivenThemUp) {
     site.backUp();
     filesystem.remove({directory, "0"});
     site.parameters.keep_lost_seconds.reset();
-    for (int night = 0; night < 4; ++night) {
+    for (int night = 0; night < 5; ++night) {
       sleepFor(20 * 24h);
       backUpUnproved(site);
     }
@@ -100,7 +129,7 @@ TEST_P(Lost, StayForAMonthAndThenKeepOneSnapshotIfNoWaitCounts) {
     mount(site, GetParam());
     const SnapshotRows first(site.repository, site.backUp().info);
     filesystem.rename({kRoot, "tree"}, {MemoryFilesystem::kTop, "tree"});
-    for (int night = 0; night < 30; ++night) {
+    for (int night = 0; night < 32; ++night) {
       const SnapshotRows rows = backUpUnproved(site);
       EXPECT_THAT(rows.names, IsEmpty());
       EXPECT_THAT(rows.lostPaths(), ElementsAre("tree/0", "tree/below/0", "tree/below/large"));

@@ -50,12 +50,12 @@ std::string LostOracle::checkOrigins(const SnapshotRows& rows) {
       const SnapshotRows::LostFile& was = last_->lost.at(id);
       if (file.night != was.night || file.contents != was.contents || !std::ranges::includes(was.paths, file.paths))
         return fmt::format("lost object {} has changed", id.low);
-      if (isGivenUp(lost_in_.at(id)) && secondsSince(lost_in_.at(id)) > kMonthSeconds)
+      if (isGivenUp(lost_in_.at(id)) && secondsSeenTwice(lost_in_.at(id)) > kMonthSeconds)
         return fmt::format("lost object {} stays after a month and three rescans", id.low);
       const bool rescans_end = !clear_rescans_.empty() &&
                                (clear_rescans_.back() == nights_.back().time() ||
                                 nights_.back().nightTime().seconds - clear_rescans_.back().seconds <= kMonthSeconds);
-      if (!rescans_end && secondsSince(lost_in_.at(id)) > 2 * kMonthSeconds)
+      if (!rescans_end && secondsSeenTwice(lost_in_.at(id)) > 2 * kMonthSeconds)
         return fmt::format("lost object {} stays after two months", id.low);
       continue;
     }

@@ -27,6 +27,11 @@ class LostOracle {
   int64_t secondsSince(size_t night) const {
     return nights_.back().nightTime().seconds - nights_[night].nightTime().seconds;
   }
+  // As far as both of the last two nights have seen them pass.
+  int64_t secondsSeenTwice(size_t night) const {
+    return std::min(nights_.back().nightTime(), nights_.end()[-2].nightTime()).seconds -
+           nights_[night].finished.seconds;
+  }
 
   std::vector<SnapshotInfo> nights_;
   std::vector<Time> clear_rescans_;  // when each began

@@ -324,6 +324,10 @@ void runChunks(Walk& walk, const LostChunks& task, Step& step) {
 
 }  // namespace
 
+Time startOfWait(const BackupParameters& parameters, const SnapshotInfo& last) {
+  return std::max(parameters.date.value_or(std::max(parameters.started, wallClock())), last.nightTime());
+}
+
 void planLostFiles(Planner& run, LostPlan plan) {
   run.state.lost = std::move(plan);
   const Snapshot& last = run.context.last(run.state);
@@ -341,12 +345,15 @@ void planLostFiles(Planner& run, LostPlan plan) {
 std::vector<LostNight> nightsInLost(const Planner& run) {
   if (!run.has(kLostObjectsTable)) return {};
   std::vector<LostNight> nights = run.state.lost.nights;
+  // The run may have stood still since it planned.
+  const Time end = std::max(nights.back().since, startOfWait(run.context.parameters, {}));
+  nights.back().since = nights.back().waits_since = end;
   if (counter(run.stage.counters, kNewlyLostCounter) == 0) nights.pop_back();
   std::erase_if(nights, [&](const LostNight& night) {
     return isGivenUp(run.state.lost, night) || expires(run.state.lost, night);
   });
   if (counter(run.stage.counters, kExpiredCounter) == 0) return nights;
-  for (LostNight& night : nights) night.waits_since = run.state.lost.nights.back().since;
+  for (LostNight& night : nights) night.waits_since = end;
   return nights;
 }
 

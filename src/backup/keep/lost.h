@@ -18,6 +18,9 @@ namespace sheaf {
 // Hidden objects that were dropped with their directories. Their last notes are in kBlindTable.
 constexpr std::string_view kDroppedHiddenCounter = "hidden_dropped";
 
+// For what tonight misses: the present, however long ago the run began. A clock that is behind cannot make it earlier
+// than the last snapshot.
+Time startOfWait(const BackupParameters& parameters, const SnapshotInfo& last);
 // Tasks that write it.
 void planLostFiles(Planner& run, LostPlan plan);
 // Once they have run: the nights that the snapshot hands on.

@@ -33,9 +33,11 @@ LostWait waitAfter(const Planner& run, LostWait wait, Time now) {
   return wait;
 }
 
-void setLimits(const Planner& run, Time now, LostPlan& plan) {
+// Only as much time counts as the last night has seen pass too, since tonight's clock may be ahead.
+void setLimits(const Planner& run, Time now, const SnapshotInfo& last, LostPlan& plan) {
   const std::optional<int64_t> keep = run.context.parameters.keep_lost_seconds;
-  const Time waited{now.seconds - keep.value_or(kLeastSecondsInLost)};
+  const int64_t wait = keep.value_or(kLeastSecondsInLost);
+  const Time waited{std::min(now, last.nightTime()).seconds - wait};
   const std::vector<Time>& rescans = plan.wait.rescans;
   if (keep && rescans.size() == kRescansToGiveUp && plan.wait.counted_from < waited)
     plan.given_up_before = std::min(waited, std::ranges::min(rescans));
@@ -60,10 +62,11 @@ void planKeepingLost(Planner& run) {
   const Snapshot& last = run.context.last(run.state);
   TableReader names(run.cache, tableOf(last.tables, kLostNamesTable));
   const Handover handover = readHandover(last);
-  LostPlan plan{handover.lost, waitAfter(run, handover.lost_wait.value_or(LostWait{now}), now)};
+  const Time missed = startOfWait(parameters, last.info);
+  LostPlan plan{handover.lost, waitAfter(run, handover.lost_wait.value_or(LostWait{missed}), now)};
   std::erase_if(plan.nights, [&](const LostNight& night) { return !names.get(nameKey(kLostId, night.name)); });
-  plan.nights.push_back({nameFor(last.info), now, 0, now});
-  setLimits(run, now, plan);
+  plan.nights.push_back({nameFor(last.info), missed, 0, missed});
+  setLimits(run, now, last.info, plan);
   planLostFiles(run, std::move(plan));
 }
 

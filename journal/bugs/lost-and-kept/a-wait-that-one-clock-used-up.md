@@ -1,0 +1,13 @@
+# `~lost` gave files up after three days
+
+**Found by** two testers, in scenes with `faketime`. A backup that was resumed after a month dated its misses by the day on which it had begun. One night whose clock was a year ahead ended every wait, and one that was 40 days behind made its own files a month old at once. In the first two, `forget` then removed the last copies and exited with 0.
+
+**Cause.** Both ends of the wait were single readings of the clock, taken when a run began.
+
+**Fix.** The wait begins when the night that missed the file is published, and no earlier than the last snapshot's time (`startOfWait`). It has passed only if that is so by tonight's time and by the last snapshot's. The doubts that rescans end go by the same two times.
+
+**Not chosen.** To believe a step of up to a day and a half, which would keep the old count of nights, but not the promise of 30 days. To repair a date that lies ahead once two nights disagree with it: two nights with a slow clock look the same.
+
+**Cost.** Files stay one night longer. What a night with a fast clock has missed, and the night after it, stays until that date. A clock that is ahead on two nights in a row is believed.
+
+**Tests.** `Lost.WaitAMonthWhateverOneNightsClockSays` and `Lost.WaitAMonthFromTheEndOfANightThatStoodStill`. The tests and the oracle that require files to leave allow the one night more.
