@@ -112,6 +112,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [`~lost` gave files up after three days](lost-and-kept/a-wait-that-one-clock-used-up.md)
 - [One error left a directory of a list as it was](lost-and-kept/an-error-at-a-listed-directory.md)
 - [An error that outlived its directory](lost-and-kept/an-error-that-outlived-its-directory.md)
+- [`forget` removed the last copy of an unread file after a rename](lost-and-kept/an-unread-file-that-was-renamed.md)
 - [Edits were forgotten after an error and a short night](lost-and-kept/edits-forgotten-after-an-error-and-a-cut.md)
 - [An error, a mount or a lock was taken for a deletion](lost-and-kept/errors-taken-for-deletions.md)
 - [A cut night moved files out of their private directory](lost-and-kept/kept-files-and-their-guards.md)

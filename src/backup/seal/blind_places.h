@@ -5,6 +5,9 @@
 // doubt: the night before may hold a last copy. Each manifest carries the doubts whose places have not been listed
 // since, and `forget` keeps their snapshots. No doubt is needed for what `~lost` holds.
 //
+// Where ids do not last, a file whose present contents were not read is such a place too: it may be a saved one under a
+// new name. After damage to the catalog, each place is in doubt, new or not.
+//
 // A file with more links than the snapshot has names may have been in any blind place all along. So a night that drops
 // one is in doubt about them all.
 
@@ -18,7 +21,7 @@ namespace sheaf {
 Snapshot lastSnapshot(Planner& run);
 
 // For each note that the seal finds true. `record` is that of its object.
-void markIfBlind(const Note& note, const std::optional<ObjectRecord>& record, const Trust& trust, Step& step);
+void markIfBlind(Walk& walk, const Note& note, const std::optional<ObjectRecord>& record, Step& step);
 
 // A row in the table of stages, after the audit.
 bool hasBlindPlaces(Planner& run);

@@ -8,6 +8,7 @@
 #include "base/retry.h"
 #include "catalog/lineage.h"
 #include "catalog/view.h"
+#include "format/doubts.h"
 #include "format/lost.h"
 #include "repository/config.h"
 #include "repository/holds.h"
@@ -204,10 +205,11 @@ void keepWhatIsInDoubt(Repository& repository, std::vector<Decision>& decisions,
   constexpr const char* kReason = "has what may have moved out of sight";
   const std::vector<Doubt> doubts = readDoubts(repository, decisions);
   std::vector<std::string> overdue;
-  for (Decision& decision : decisions) {
+  for (size_t i = 0; i + 1 < decisions.size(); ++i) {
+    Decision& decision = decisions[i];
     std::optional<Time> since;
     for (const Doubt& doubt : doubts) {
-      if (doubt.snapshot == decision.info.id && (doubt.hasPlaces() || doubt.is_unproved))
+      if ((doubt.hasPlaces() || doubt.is_unproved) && isAbout(doubt, decision.info, decisions[i + 1].info.sequence))
         since = std::max(since.value_or(doubt.since), doubt.since);
     }
     if (!since || !goes(decision)) continue;

@@ -228,3 +228,14 @@ def test_what_has_left_lost_by_its_age_is_followed_to_the_next_blind_place(owned
     site.close("closed/project/thesis") if way == "unreadable" else owned(Local, "tmpfs", site.tree / "closed/project")
     site.night(code=None)
     assert site.forget(code=3) and site.copies() == {b"text"}
+
+
+def test_a_directory_that_a_marker_leaves_out_is_no_blind_place(site):
+    for name in ("closed", "other"):
+        site.open(name)
+    for number in range(4):
+        write(site.tree / f"runs/{number}/result", b"text")
+    for number in range(4):
+        site.night("--exclude-if-present", ".nobackup", code=0)
+        write(site.tree / f"runs/{number}/.nobackup")
+    assert site.forget() == []
