@@ -180,6 +180,7 @@ TEST(LongRescan, ThatIsNeverProvedStillDropsWhatIsGone) {
     EXPECT_EQ(info.files, 117);
     EXPECT_EQ(SnapshotRows(site.repository, info).lost.size(), 3);
     sleepFor(31 * 24h);
+    EXPECT_EQ(SnapshotRows(site.repository, nextNight(site, 400)).lost.size(), 3);
     EXPECT_THAT(SnapshotRows(site.repository, nextNight(site, 400)).lostPaths(), testing::IsEmpty());
   });
 }
