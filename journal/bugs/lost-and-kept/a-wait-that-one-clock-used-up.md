@@ -4,7 +4,7 @@
 
 **Cause.** Both ends of the wait were single readings of the clock, taken when a run began.
 
-**Fix.** The wait begins when the night that missed the file is published, and no earlier than the last snapshot's time (`startOfWait`). It has passed only if that is so by tonight's time and by the last snapshot's. The doubts that rescans end go by the same two times.
+**Fix.** The wait begins when the night that missed the file is published, and no earlier than the last snapshot's time (`startOfWait`). It has passed only if that is so by the clock, and also by the last snapshot's time or the date of `--time`. The doubts that rescans end go by the same two times.
 
 **Not chosen.** To believe a step of up to a day and a half, which would keep the old count of nights, but not the promise of 30 days. To repair a date that lies ahead once two nights disagree with it: two nights with a slow clock look the same.
 

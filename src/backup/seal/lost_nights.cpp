@@ -33,11 +33,13 @@ LostWait waitAfter(const Planner& run, LostWait wait, Time now) {
   return wait;
 }
 
-// Only as much time counts as the last night has seen pass too, since tonight's clock may be ahead.
-void setLimits(const Planner& run, Time now, const SnapshotInfo& last, LostPlan& plan) {
-  const std::optional<int64_t> keep = run.context.parameters.keep_lost_seconds;
-  const int64_t wait = keep.value_or(kLeastSecondsInLost);
-  const Time waited{std::min(now, last.nightTime()).seconds - wait};
+// Time has passed only if two readings agree, since one may be ahead: the clock and the last night's, or the user's
+// date.
+void setLimits(const Planner& run, const SnapshotInfo& last, LostPlan& plan) {
+  const BackupParameters& parameters = run.context.parameters;
+  const std::optional<int64_t> keep = parameters.keep_lost_seconds;
+  const Time agreed = std::min(parameters.started, parameters.date.value_or(last.nightTime()));
+  const Time waited{agreed.seconds - keep.value_or(kLeastSecondsInLost)};
   const std::vector<Time>& rescans = plan.wait.rescans;
   if (keep && rescans.size() == kRescansToGiveUp && plan.wait.counted_from < waited)
     plan.given_up_before = std::min(waited, std::ranges::min(rescans));
@@ -66,7 +68,7 @@ void planKeepingLost(Planner& run) {
   LostPlan plan{handover.lost, waitAfter(run, handover.lost_wait.value_or(LostWait{missed}), now)};
   std::erase_if(plan.nights, [&](const LostNight& night) { return !names.get(nameKey(kLostId, night.name)); });
   plan.nights.push_back({nameFor(last.info), missed, 0, missed});
-  setLimits(run, now, last.info, plan);
+  setLimits(run, last.info, plan);
   planLostFiles(run, std::move(plan));
 }
 

@@ -192,7 +192,7 @@ def test_an_erasure_empties_the_record_of_an_older_releases_run(sheaf, expected)
     def size():
         return max(path.stat().st_size for path in sheaf.path.glob("ledger/*/runs/backup-tree@/*"))
     before = size()
-    sheaf("erase", "--source", "tree", "--path", "big", "--reason", "a test")
+    sheaf("erase", "--source", "tree", "--path", "never-there", "--even-if-absent", "--reason", "a test")
     assert size() < before - 500
     sheaf("status", code=None)
     sheaf("prune")
