@@ -1,5 +1,7 @@
 # The sweep beside the night
 
+Going back, which this entry chooses, was **replaced** in 0.8.0 by [a second backup](a-second-backup-for-misses.md).
+
 **The problem.** A default night under churn took 3.7 floors. The rolling rescan is nine tenths of its requests, and ran as one stage among twenty. In the others the filesystem idled while the store was read, and in that one the store
 idled. It also fed itself: the share stood between the cuts and the late records, so each of its seconds made more changes late, and those are the dearest.
 

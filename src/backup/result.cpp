@@ -45,7 +45,9 @@ BackupResult backupResultOf(ByteView state) {
           .log_is_behind = own.logged && !own.catch_up.behind.empty(),
           .logged = own.logged,
           .restarted = own.restarts > 0,
-          .sealing = own.during(kSealPhase),
+          .sealing = own.during(kSealPhase) || own.during(kSweepEnd),
+          .awaits_sweep = own.during(kSweepEnd) && !own.rolling.beside.empty(),
+          .findings_left = findingsLeftAfter(own),
           .projects = own.projects};
 }
 

@@ -22,7 +22,9 @@ struct BackupResult {
   bool logged = false;                // a change log covers it
   bool restarted = false;             // its walk, as after a gap in the log
   bool sealing = false;
-  ProjectCounts projects;  // once the run has ended
+  bool awaits_sweep = false;   // with its catalog sealed
+  uint64_t findings_left = 0;  // by the rolling rescan, for the next run to save
+  ProjectCounts projects;      // once the run has ended
 };
 
 BackupResult backupResultOf(ByteView state);

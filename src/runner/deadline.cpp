@@ -52,10 +52,14 @@ bool isWindingDown(Workspace& workspace, const Run& run) {
   return windDownOf(surveyRun(workspace, run).counters) != WindDown::kNone;
 }
 
-bool isSealing(Workspace& workspace, const Run& run) {
+BackupResult progressOf(Workspace& workspace, const Run& run) {
   Stage stage;
   tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, [&] { stage = loadStage(workspace, run); }); });
-  return run.state == Run::kDecided || (!stage.state.empty() && backupResultOf(stage.state).sealing);
+  return stage.state.empty() ? BackupResult{} : backupResultOf(stage.state);
+}
+
+bool isSealing(Workspace& workspace, const Run& run) {
+  return run.state == Run::kDecided || progressOf(workspace, run).sealing;
 }
 
 // A mount or a group that the run began with may be back soon, so the first command that misses it is refused. If the
@@ -104,7 +108,10 @@ void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
   const bool needs_none = run->state == Run::kDecided;
   const bool has_source = hasItsSource(runner, *run);
   if (!has_source && !needs_none) return;
-  if (runner.drive(has_source ? *run : withoutSource(*run)).exit != Exit::kComplete) return;
+  const Run ending = has_source ? *run : withoutSource(*run);
+  // The rest of its sweep could take hours, and stays due for the new run.
+  const bool cuts_sweep = !needs_none && progressOf(workspace, *run).awaits_sweep;
+  if ((cuts_sweep ? runner.close(ending) : runner.drive(ending)).exit != Exit::kComplete) return;
   const auto begun = decode<BackupParameters>(run->parameters);
   wanted.rescan &= !begun.rescan && !begun.full;
   wanted.full &= !begun.full;

@@ -12,6 +12,28 @@ namespace {
 constexpr int64_t kHour = 3600;
 constexpr Duration kWeek = 168h;
 
+// As the command does. `night` makes a run, and returns its counters.
+void withReview(MemorySite& site, const std::function<Counters()>& night) {
+  if (counter(night(), kFindingsLeftCounter) == 0) return;
+  site.parameters.only_reviews = true;
+  EXPECT_EQ(counter(night(), kFindingsLeftCounter), 0);
+  site.parameters.only_reviews = false;
+}
+
+// The last of those one or two.
+MemorySite::Night backUpAndReview(MemorySite& site) {
+  MemorySite::Night last;
+  withReview(site, [&] { return (last = site.backUp()).counters; });
+  return last;
+}
+
+MemorySite::Night saveAll(MemorySite& site) {
+  MemorySite::Night night = backUpAndReview(site);
+  EXPECT_EQ(night.broken, "");
+  EXPECT_EQ(night.info.verdict, Verdict::kComplete);
+  return night;
+}
+
 // Such is the state from which a summary is printed if the run has published, and its record was not seen closed.
 TEST(RescanSchedule, AStateThatWasRebuiltFromItsSnapshotKnowsOfNoLook) {
   for (const BackupMode mode : {BackupMode::kLog, BackupMode::kList}) {
@@ -130,7 +152,7 @@ TEST(Rolling, FindsAndCountsWhatTheLogLeftOutWithinThePeriod) {
       // A new name each day does not let a directory dodge its turn.
       for (const auto& [name, id] : std::map(filesystem.find(kRoot)->children))
         filesystem.rename({kRoot, name}, {kRoot, name + "x"});
-      night = site.backUp();
+      night = backUpAndReview(site);
       EXPECT_EQ(night.info.mode, BackupMode::kLog);
       EXPECT_LT(night.operations, 2 * whole);
       EXPECT_LT(counter(night.counters, kMissedChangesCounter), 25);
@@ -138,7 +160,88 @@ TEST(Rolling, FindsAndCountsWhatTheLogLeftOutWithinThePeriod) {
     }
     EXPECT_EQ(night.broken, "");
     EXPECT_EQ(missed, files.size());
-    EXPECT_EQ(site.repository.load(night.info).facts.oldest_review->seconds, first_dusk);
+    // A stretch with a miss has its turn in the second backup, which begins a second later.
+    EXPECT_THAT(site.repository.load(night.info).facts.oldest_review->seconds,
+                testing::AnyOf(first_dusk, first_dusk + 1));
+  });
+}
+
+// 400 files, of which one has been written without a record, and the night whose sweep has found that.
+MemorySite::Night nightWithOneMiss(MemorySite& site) {
+  site.parameters.rescan_seconds = 24 * kHour;
+  const ObjectId file = site.filesystem.at({makeFiles(site.filesystem, {kRoot, "a"}, 400), "200"});
+  backUp(site);
+  unlogged(site.filesystem, [&] { site.filesystem.write(file); });
+  sleepFor(23h);
+  MemorySite::Night night = site.backUp();
+  EXPECT_EQ(readHandover(site.repository.load(night.info)).unreviewed.findings, 1);
+  return night;
+}
+
+TEST(Rolling, TheSecondBackupReviewsOnlyTheStretchOfAMiss) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem&) {
+    const MemorySite::Night first = nightWithOneMiss(site);
+    sleepFor(6h);
+    site.parameters.only_reviews = true;
+    const MemorySite::Night second = backUp(site);
+    EXPECT_EQ(counter(second.counters, kMissedChangesCounter), 1);
+    EXPECT_LT(second.operations, first.operations / 10);
+    const Handover next = readHandover(site.repository.load(second.info));
+    EXPECT_EQ(next.unreviewed, Unreviewed{});
+    // So tomorrow's share is a whole day's.
+    EXPECT_EQ(next.rescan_schedule.moved.seconds, first.info.started.seconds);
+  });
+}
+
+TEST(Rolling, WithoutASecondBackupTheNextNightSavesAMissAndStillSweepsBeside) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    nightWithOneMiss(site);
+    makeFiles(filesystem, {kRoot, "b"}, 400);
+    sleepFor(12h);
+    std::set<std::string> rows;
+    site.before_stage = [&](const Stage& stage) { rows.insert(decode<BackupState>(stage.state).cursor.row); };
+    const MemorySite::Night night = backUp(site);
+    EXPECT_THAT(rows, testing::IsSupersetOf({"sweep", "catch-up/share"}));
+    EXPECT_EQ(counter(night.counters, kMissedChangesCounter), 1);
+  });
+}
+
+TEST(RescanSchedule, WhatIsUnreviewedStaysSoWhenItsStretchIsDividedOrJoined) {
+  RollingState state{{{{{}, {9}}, {{1, 10}, {9}}, {{1, 20}, {9}}, {{1, 30}, {9}}, {{1, 40}, {9}}}}};
+  state.unreviewed = {{1, 3}, 2};
+  state.recut({{1, 12}, {1, 14}, {1, 16}, {1, 45}});
+  for (uint64_t id = 1; id < 50; ++id)
+    EXPECT_EQ(state.isUnreviewed(state.rescan_schedule.placeOf({1, id})), id >= 10 && id < 40) << id;
+}
+
+TEST(Rolling, FilesOfASilentServerAreNoErrorsAndTheirStretchesStayDue) {
+  for (const bool is_stage : {false, true}) {
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.rescan_seconds = 24 * kHour;
+      site.parameters.patience_ms = 1000;
+      makeFiles(filesystem, {kRoot, "a"}, 40);
+      const SnapshotInfo first = backUp(site).info;
+      sleepFor(is_stage ? 49h : 23h);
+      filesystem.data_server_down = 1;
+      const MemorySite::Night night = site.backUp();
+      EXPECT_EQ(night.info.errors, 0);
+      EXPECT_EQ(night.info.verdict, is_stage ? Verdict::kPartial : Verdict::kComplete);
+      EXPECT_EQ(counter(night.counters, kFindingsLeftCounter), 0);
+      EXPECT_EQ(site.repository.load(night.info).facts.oldest_review->seconds, first.started.seconds);
+    });
+  }
+}
+
+TEST(Rolling, ARunThatGoesOnAfterItsNightDoesNotAwaitItsSweep) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = 24 * kHour;
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "a"}, 40);
+    const SnapshotInfo first = backUp(site).info;
+    filesystem.write(filesystem.at({directory, "0"}));
+    sleepFor(23h);
+    site.parameters.stops_at = Time{wallClock().seconds + 8 * kHour};
+    beforeRow(site, "catch-up/objects", [] { sleepFor(24h); });
+    EXPECT_EQ(site.repository.load(backUp(site).info).facts.oldest_review->seconds, first.started.seconds);
   });
 }
 
@@ -150,7 +253,7 @@ TEST(Rolling, ANameThatTheLogLeftOutIsAGap) {
     backUp(site);
     unlogged(filesystem, [&] { filesystem.rename({from, "tree"}, {kRoot, "tree"}); });
     sleepFor(1min);
-    const auto night = backUp(site);
+    const auto night = saveAll(site);
     EXPECT_EQ(night.info.mode, BackupMode::kRescan);
     EXPECT_EQ(counter(night.counters, "files_read"), 0);
     EXPECT_GT(counter(night.counters, kMissedChangesCounter), 0);
@@ -175,7 +278,7 @@ TEST(Rolling, FindsEachKindOfNameThatTheLogLeftOut) {
         EXPECT_EQ(backUp(site).info.mode, BackupMode::kLog);
         unlogged(filesystem, [&] { change(filesystem, directory); });
         sleepFor(1min);
-        EXPECT_EQ(backUp(site).info.mode, BackupMode::kRescan);
+        EXPECT_EQ(saveAll(site).info.mode, BackupMode::kRescan);
       });
     }
   }
@@ -194,7 +297,7 @@ TEST(Rolling, StoresNothingUnderANameThatAFileHasLeft) {
       }
     });
     sleepFor(24h);
-    const SnapshotRows next(site.repository, site.backUp().info);
+    const SnapshotRows next(site.repository, backUpAndReview(site).info);
     for (const auto& [id, contents] : next.contents) EXPECT_EQ(contents, first.contents.at(id));
   });
 }
@@ -216,7 +319,7 @@ TEST(Rolling, FindsAWriteThatMovesNoTimeWithinFourPeriods) {
     uint64_t missed = 0;
     for (int day = 1; day <= 27; ++day) {
       sleepFor(24h);
-      missed += counter(site.backUp().counters, kMissedChangesCounter);
+      missed += counter(backUpAndReview(site).counters, kMissedChangesCounter);
       EXPECT_TRUE(day != 6 || missed < 60) << missed;
     }
     EXPECT_EQ(missed, 100);
@@ -271,7 +374,7 @@ TEST(Rolling, ALoggedNameHidesNoOtherOfItsDirectory) {
       filesystem.make({directory, "early"}, FileType::kRegular);
       sleepFor(1h);
       beforeRow(site, row, [&] { filesystem.make({directory, "late"}, FileType::kRegular); });
-      EXPECT_EQ(backUp(site).info.mode, BackupMode::kRescan);
+      EXPECT_EQ(saveAll(site).info.mode, BackupMode::kRescan);
     });
   }
 }
@@ -288,7 +391,7 @@ TEST(Rolling, TheRecordOfALostLinkHidesNoChange) {
     backUp(site);
     unlogged(filesystem, [&] { filesystem.write(file); });
     sleepFor(1h);
-    EXPECT_EQ(counter(backUp(site).counters, kMissedChangesCounter), 1);
+    EXPECT_EQ(counter(saveAll(site).counters, kMissedChangesCounter), 1);
   });
 }
 
@@ -308,7 +411,7 @@ TEST(Rolling, ALargeDirectoryIsReviewedBeforeTheSeal) {
     night.after_stage = [&] { rows.insert(night.row); };
     const SnapshotInfo info = night.run([] {});
     EXPECT_TRUE(rows.contains("catch-up/large directories"));
-    EXPECT_FALSE(rows.contains("catch-up/findings"));
+    EXPECT_EQ(counter(night.counters, kFindingsLeftCounter), 0);
     EXPECT_EQ(site.repository.load(info).facts.oldest_review->seconds, info.started.seconds);
     unlogged(fs, [&] { fs.make({directory, "unlogged"}, FileType::kRegular); });
     sleepFor(1h);
@@ -385,14 +488,17 @@ std::string nightsWithMisses(uint64_t seed, ChurnRule omitted, uint64_t& mended)
       sleepFor(23h);
       const Oracle oracle(filesystem);
       Misses misses(filesystem, random() % 4);
-      Night night(site, random() % 3 == 0 ? Night::Plan{.begin = 30 + random() % 150} : Night::Plan{});
-      uint64_t changes_left = random() % 30;
-      const SnapshotInfo info = night.run([&] {
-        if (changes_left > 0 && random() % 8 == 0) --changes_left, filesystem.change(kEvenMix);
+      withReview(site, [&] {
+        Night night(site, random() % 3 == 0 ? Night::Plan{.begin = 30 + random() % 150} : Night::Plan{});
+        uint64_t changes_left = random() % 30;
+        const SnapshotInfo info = night.run([&] {
+          if (changes_left > 0 && random() % 8 == 0) --changes_left, filesystem.change(kEvenMix);
+        });
+        if (broken.empty()) broken = oracle.check(site.repository, info);
+        const RescanSchedule earlier = readHandover(site.repository.load(std::exchange(last, info))).rescan_schedule;
+        if (broken.empty()) broken = misses.check(site.repository, earlier, info, oracle);
+        return night.counters;
       });
-      broken = oracle.check(site.repository, info);
-      const RescanSchedule earlier = readHandover(site.repository.load(std::exchange(last, info))).rescan_schedule;
-      if (broken.empty()) broken = misses.check(site.repository, earlier, info, oracle);
       mended += misses.mended();
     }
   });
@@ -438,7 +544,7 @@ TEST(Rolling, BlamesNoLogThatItCouldNotReadToItsEnd) {
   });
 }
 
-// A share that is late is a stage. Any other costs no second seal.
+// A share that is late is a stage. Any other costs no second backup.
 TEST(Rolling, TakesNoLoggedChangeForAMiss) {
   for (const uint64_t seed : seeds(200)) {
     onSite(seed, {.large_share = 0.1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -456,7 +562,7 @@ TEST(Rolling, TakesNoLoggedChangeForAMiss) {
       const auto rows = watchRows(site);
       const auto night = backUp(site);
       EXPECT_TRUE(rows->contains(is_late ? "catch-up/share" : "sweep"));
-      EXPECT_FALSE(rows->contains("catch-up/findings"));
+      EXPECT_EQ(counter(night.counters, kFindingsLeftCounter), 0);
       EXPECT_EQ(counter(night.counters, kMissedChangesCounter), 0);
       EXPECT_GE(site.repository.load(night.info).facts.oldest_review, night.info.started);
     });

@@ -180,7 +180,8 @@ class Checker:
                 yield f"stuck: {who} did not end"
             elif code < 0 and not asked["struck"] and not asked["left"]:
                 yield f"crash: {who} died of signal {-code}"
-            elif command == "backup" and code >= 0 and (code == 0) != (summary.get("verdict") == "complete"):
+            elif command == "backup" and code >= 0 and (code == 0) != (
+                    summary.get("verdict") == "complete" and not summary.get("missed_changes_left")):
                 yield f"verdict: {who} exits with {code}, and is {summary.get('verdict')}"
             elif command == "copy" and code in (0, 3) and (code == 0) != (summary.get("verdict") == "complete"):
                 yield f"verdict: {who} exits with {code}, and is {summary.get('verdict')}"

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "backup/program.h"
+#include "backup/rolling/rolling.h"
 #include "engine/deadline.h"
 #include "format/lack.h"
 #include "repository/holds.h"
@@ -57,7 +58,7 @@ class Site {
     // As Lustre, or as simfs. Files are open from before the first night on both.
     filesystem_.options.misses_opens = filesystem_.options.names % 3 == 1;
     filesystem_.options.tells_open_files = !filesystem_.options.misses_opens;
-    for (MemoryFilesystem::Log& log : filesystem_.logs) log.life = filesystem_.options.misses_opens ? 1 : 0;
+    for (MemoryFilesystem::Log& log : filesystem_.logs) log.life = 1;
     // These take no draw from the seed's other hazards.
     if (MemoryFilesystem::Options& options = filesystem_.options; options.misses_opens) {
       options.logs_only_closes = options.page_entries > 1;
@@ -71,6 +72,8 @@ class Site {
       if (lists_slowly_ && call == "list") sleepFor(world_.spread(200ms, 1s));
       sleepFor(world_.spread(longest / 10, longest) * (is_slow_ && world_.chance(0.25) ? 10 : 1));
       visit(world_, kSource);
+      if (calls_to_power_cut_ > 0 && --calls_to_power_cut_ == 0)
+        world_.later(0s, [this] { cutPower("power cut in a night"); });
       for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) {
         // Outside the calling process, whose clock is not the filesystem's.
         world_.later(0s, [this] { change(); });
@@ -95,6 +98,7 @@ class Site {
       (copies_ ? cluster_.mirror : cluster_).store.tape().archive(0.7);
       for (uint64_t left = world_.below(20); left > 0; --left) change();
       if (filesystem_.options.misses_opens && (!listsOpenFiles() || filesystem_.random() % 4 == 0)) restartServers();
+      if (has_power_cuts_ && power_() % 2 == 0) cutPower("power cut between nights");
       if (world_.chance(0.2)) changeExcludes();
       if (world_.chance(0.05)) drawShape();
     }
@@ -151,7 +155,7 @@ class Site {
     forgetting.saved = saved_;
     forgetting.with_unsaved_gone = with_unsaved_gone_;
     forgetting.doubts = doubts_;
-    forgetting.raced = snapshots_.size() > earlier;
+    forgetting.raced = snapshots_.size() - earlier;
     if (with_upkeep) noteForgotten(forgetting);
     checkSnapshots();
   }
@@ -230,6 +234,24 @@ class Site {
     }
   }
 
+  // A server loses the records of a write, whose bytes are on a data server.
+  void cutPower(const char* event) {
+    std::vector<ObjectId> files;
+    for (const auto& [id, object] : filesystem_.objects()) {
+      if (object.attributes.type == FileType::kRegular && !object.places.empty() &&
+          filesystem_.holds(MemoryFilesystem::kRoot, id))
+        files.push_back(id);
+    }
+    if (files.empty()) return;
+    const ObjectId file = files[power_() % files.size()];
+    const size_t log = filesystem_.serverOf(file);
+    const size_t durable = filesystem_.logs[log].records.size();
+    filesystem_.write(file);
+    losePower(filesystem_, log, durable);
+    has_lost_power_ = true;
+    ++world_.seen[event];
+  }
+
   // It has opened and written a file since the last night.
   void loseClient(size_t log) {
     for (const auto& [id, object] : filesystem_.objects()) {
@@ -279,24 +301,42 @@ class Site {
       const bool fails = filesystem_.metadata_server_down || filesystem_.random() % 8 == 0;
       parameters.open_files = fails ? OpenFiles{.flaw = "failed"} : packOpenFiles(filesystem_.openFiles(), wallClock());
     }
-    const Run run = cluster_.drive(
+    if (has_power_cuts_ && power_() % 2 == 0) calls_to_power_cut_ = 1 + power_() % (uint64_t{32} << power_() % 5);
+    const Run run = drive(parameters);
+    calls_to_power_cut_ = 0;
+    abort.wait();
+    changes_left_ = 0;
+    is_slow_ = lists_slowly_ = false;
+    judge(run, parameters, misses, oracle);
+    if (run.state == Run::kClosed && counter(run.counters, kFindingsLeftCounter) > 0 && !was_closed_) {
+      parameters.only_reviews = true;
+      parameters.started = wallClock();
+      if (parameters.open_files && parameters.open_files->flaw.empty())
+        parameters.open_files = packOpenFiles(filesystem_.openFiles(), wallClock());
+      const uint64_t mended = misses.mended();
+      judge(drive(parameters), parameters, misses, oracle);
+      if (misses.mended() > 2 * mended) ++world_.seen["miss mended by a second backup"];
+    }
+    filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
+    excuses_.endOutage();
+  }
+
+  Run drive(const BackupParameters& parameters) {
+    return cluster_.drive(
         jobs_, kBackupKind, encode(parameters), [this](auto& repository, ByteView bytes, auto& services) {
           sources_.push_back(makeMemorySource(filesystem_));
           return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services, omittedRule());
         });
-    abort.wait();
-    changes_left_ = 0;
-    is_slow_ = lists_slowly_ = false;
+  }
+
+  void judge(const Run& run, const BackupParameters& parameters, Misses& misses, const Oracle& oracle) {
     ++world_.seen[run.state == Run::kAborted ? "aborted run" : "snapshot"];
-    if (run.state == Run::kClosed) {
-      const SnapshotInfo info = decode<BackupState>(run.result).result;
-      if (sweeps_ && last_rescan_schedule_) checkSweep(run, info, misses, oracle);
-      noteLogs(decode<BackupState>(run.result));
-      accept(info, parameters, oracle);
-      last_rescan_schedule_ = readHandover(cluster_.truth.load(info)).rescan_schedule;
-    }
-    filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
-    excuses_.endOutage();
+    if (run.state != Run::kClosed) return;
+    const SnapshotInfo info = decode<BackupState>(run.result).result;
+    if (sweeps_ && last_rescan_schedule_) checkSweep(run, info, misses, oracle);
+    noteLogs(decode<BackupState>(run.result));
+    accept(info, parameters, oracle);
+    last_rescan_schedule_ = readHandover(cluster_.truth.load(info)).rescan_schedule;
   }
 
   ChurnRule omittedRule() const {
@@ -310,7 +350,6 @@ class Site {
     Counters counters = run.counters;
     for (const StageCost& cost : unpackCosts(counters)) {
       if (cost.name == "sweep/strike") ++world_.seen["sweep beside a night"];
-      if (cost.name == "catch-up/findings" && misses.mended() > 0) ++world_.seen["miss mended by a second seal"];
     }
     if (readHandover(cluster_.truth.load(info)).share_was_cut) ++world_.seen["sweep cut short"];
   }
@@ -411,7 +450,7 @@ class Site {
     if (!archive_.rowsOf(info).lost.empty()) ++world_.seen["lost files"];
     const bool may_walk = info.sequence == 1 || parameters.rescan || parameters.full || new_excludes_ ||
                           world_.seen.contains("aborted run") || snapshots_.back().verdict != Verdict::kComplete ||
-                          lacks_log_ || may_miss_name_;
+                          lacks_log_ || may_miss_name_ || has_lost_power_;
     if (!may_walk && info.mode != BackupMode::kLog)
       fail(Fault::kFailed, "an incremental has walked, with no gap in a log");
     if (hasList(allEntries(cluster_.truth.load(info).tables))) ++world_.seen["lists"];
@@ -419,6 +458,9 @@ class Site {
     if (!excludes_.empty()) ++world_.seen["excludes"];
     if (new_excludes_) ++world_.seen["new excludes"];
     new_excludes_ &= cut_short;
+    has_lost_power_ = !std::ranges::equal(readHandover(cluster_.truth.load(info)).lives, filesystem_.logs, {}, {},
+                                          &MemoryFilesystem::Log::life) &&
+                      has_lost_power_;
     lacks_log_ = parameters.patience_ms > 0 && info.mode != BackupMode::kLog;
     snapshots_.push_back(info);
     saved_[info.sequence] = savedTimes(cluster_.truth, info);
@@ -450,6 +492,11 @@ class Site {
   Excuses excuses_{filesystem_};
   // It takes no draw. Days pass between the nights of such a site, and its logs miss changes.
   const bool sweeps_ = filesystem_.options.names % 2 == 0;
+  // Nor do these. Servers that miss opens restart instead.
+  const bool has_power_cuts_ = filesystem_.options.names == 8 || filesystem_.options.names == 9;
+  std::mt19937_64 power_{std::mt19937_64(filesystem_.random)()};
+  uint64_t calls_to_power_cut_ = 0;
+  bool has_lost_power_ = false;  // since a night has last asked the servers
   bool lists_slowly_ = false;
   bool may_miss_name_ = false;  // tonight
   std::optional<RescanSchedule> last_rescan_schedule_;

@@ -87,7 +87,8 @@ void checkForgetting(const Forgetting& forgetting, const std::set<uint64_t>& lef
   for (size_t place = 0; place < all.size(); ++place) {
     const SnapshotInfo& info = all[place];
     std::set<Fate> fates{fateOf(all, place, forgetting)};
-    if (forgetting.raced && place + 1 < all.size()) fates.insert(fateOf(all.first(all.size() - 1), place, forgetting));
+    for (size_t unseen = 1; unseen <= forgetting.raced && place + unseen < all.size(); ++unseen)
+      fates.insert(fateOf(all.first(all.size() - unseen), place, forgetting));
     const bool is_left = left.contains(info.sequence);
     if (!is_left && (fates == std::set{Fate::kStays} || forgetting.held.contains(info.sequence)))
       fail(Fault::kFailed, "snapshot {} has been forgotten, and had to stay", info.sequence);

@@ -18,7 +18,7 @@ bool hasUnsavedGoneProject(Repository& repository, const SnapshotInfo& info);
 
 struct Forgetting {
   std::vector<SnapshotInfo> before;  // oldest first
-  bool raced = false;                // the last of them was published meanwhile, so it may not have seen that one
+  size_t raced = 0;                  // so many of the last were published meanwhile, so it may not have seen those
   uint64_t kept = 0;
   std::set<uint64_t> held;       // all along, by sequence
   std::set<uint64_t> once_held;  // for some of the time

@@ -12,6 +12,14 @@ void unlogged(MemoryFilesystem& filesystem, const std::function<void()>& change)
   filesystem.logs = logs;
 }
 
+void losePower(MemoryFilesystem& filesystem, size_t log, size_t durable) {
+  MemoryFilesystem::Log& lost = filesystem.logs.at(log);
+  for (const auto& [reader, cleared] : lost.readers) durable = std::max<size_t>(durable, cleared);
+  lost.records.resize(durable);
+  lost.hashes.resize(durable + 1);
+  ++lost.life;
+}
+
 Misses::Misses(MemoryFilesystem& filesystem, uint64_t count) : filesystem_(filesystem) {
   for (const MemoryFilesystem::Log& log : filesystem.logs) log_ends_.push_back(log.records.size());
   for (; count > 0; --count) {

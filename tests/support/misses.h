@@ -8,6 +8,9 @@ namespace sheaf {
 // Does it behind the back of the logs.
 void unlogged(MemoryFilesystem& filesystem, const std::function<void()>& change);
 
+// That server loses its log's records beyond the first `durable`, and tells so by nothing but its life.
+void losePower(MemoryFilesystem& filesystem, size_t log, size_t durable);
+
 // Changes that no log has, made just before a night, and what that night's rolling rescan owes them. Make it after the
 // night's Oracle, which then takes them for changes during the run.
 class Misses {

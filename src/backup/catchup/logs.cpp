@@ -31,6 +31,19 @@ std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to) {
   return stretches;
 }
 
+bool areSameLives(const std::vector<uint64_t>& one, const std::vector<uint64_t>& other) {
+  for (size_t log = 0; log < std::min(one.size(), other.size()); ++log) {
+    if (one[log] != other[log] && one[log] != 0 && other[log] != 0) return false;
+  }
+  return true;
+}
+
+void fillInLives(std::vector<uint64_t>& lives, const std::vector<uint64_t>& from) {
+  for (size_t log = 0; log < std::min(lives.size(), from.size()); ++log) {
+    if (lives[log] == 0) lives[log] = from[log];
+  }
+}
+
 Logs::Logs(BackupContext& context, const CatchUpState& state)
     : context_(context),
       log_(context.source.changeLog()),
@@ -140,11 +153,6 @@ std::vector<uint64_t> Logs::lives() {
         ask(log, uint64_t{0}, [log](ChangeLog& logs, const std::string& /*reader*/) { return logs.life(log); });
   });
   return lives;
-}
-
-bool Logs::haveLivedSince(const std::vector<uint64_t>& lives) {
-  return std::ranges::equal(lives, this->lives(),
-                            [](uint64_t then, uint64_t now) { return then == now || then == 0 || now == 0; });
 }
 
 bool Logs::read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take) {

@@ -19,6 +19,11 @@ struct Stretch {
 // What lies between two cuts: a stretch for each log that has grown.
 std::vector<Stretch> stretchesBetween(const Cut& from, const Cut& to);
 
+// Whether no server is known to have different ones. Either list may be empty.
+bool areSameLives(const std::vector<uint64_t>& one, const std::vector<uint64_t>& other);
+// Those that are not known.
+void fillInLives(std::vector<uint64_t>& lives, const std::vector<uint64_t>& from);
+
 // All logs of the source, through the run's registration. Wherever a call returns nothing or false,
 // there is a gap. A silent log counts as whole, and as ending where it was last known to. So does one
 // that is behind, in a cut.
@@ -33,8 +38,6 @@ class Logs {
   // Whether no log has lost or rewritten what came before its position.
   bool continues(const Cut& cut);
   std::vector<uint64_t> lives();
-  // Whether no server is known to have had another life then.
-  bool haveLivedSince(const std::vector<uint64_t>& lives);
   // Hands over the changes in order, some at a time.
   bool read(const Stretch& stretch, const std::function<void(const std::vector<Change>&)>& take);
   // The same, but it passes over the records that are gone.

@@ -35,9 +35,7 @@ bool isPartOfProof(const Task& task) {
 
 // A run that is winding down leaves the share of the rolling rescan to the next. The sweep's own tasks say what they
 // leave.
-bool isPartOfShare(const Task& task) {
-  return isOneOf(task, {BackupTask::kFindLarge, BackupTask::kReviewFindings, BackupTask::kReview});
-}
+bool isPartOfShare(const Task& task) { return isOneOf(task, {BackupTask::kFindLarge, BackupTask::kReview}); }
 
 bool isPartOfAPass(const Task& task) {
   if (isPartOfProof(task)) return true;

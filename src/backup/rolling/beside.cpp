@@ -21,7 +21,6 @@ constexpr size_t kDeepestForStriking = 64;
 constexpr uint64_t kFewFindings = 262144;
 
 Partitioning striking(size_t width) { return {BackupTask::kStrikeFindings, 8192, kIdBytes, shareOf(width, 4)}; }
-Partitioning reviewing(size_t width) { return {BackupTask::kReviewFindings, 512, kIdBytes, shareOf(width, 8)}; }
 
 // The sweep's findings would be of no use, or there is no time to judge them.
 bool isInVain(const Planner& run) {
@@ -102,77 +101,38 @@ void strikeFindings(Walk& walk, const KeyRange& range, Step& step) {
   walk.catalog.expectScatteredLookups();
   parallelFor(left.size(), kBatchConcurrency, [&](size_t i) {
     strikeUnsaved(walk, left[i]);
-    if (!left[i].isEmpty()) step.put(kFindingsTable, idKey(left[i].id), encode(left[i]));
+    if (left[i].isEmpty()) return;
+    step.put(kFindingsTable, idKey(left[i].id), encode(left[i]));
+    step.count(kFindingsLeftCounter);
   });
-}
-
-void reviewLeftFindings(Walk& walk, const KeyRange& range, Step& step) {
-  TableReader& table = walk.table(inputOf(kFindingsTable));
-  if (spawnPartitions(table, range, reviewing(walk.source.info().width), step)) return;
-  std::vector<Finding> findings;
-  for (Cursor rows = table.scan(range); rows.row(); rows.next()) findings.push_back(decode<Finding>(rows.row()->value));
-  reviewFindings(walk, findings, step);
-}
-
-RescanSchedule::Share stretchesWithFindings(Planner& run) {
-  const RescanSchedule& rescan_schedule = run.state.rolling.rescan_schedule;
-  RescanSchedule::Share places;
-  TableReader findings(run.cache, tableOf(run.stage.tables, kFindingsTable));
-  for (Cursor rows = findings.scan({}); rows.row();) {
-    places.push_back(rescan_schedule.placeOf(keyId(rows.row()->key)));
-    const Bytes end = keysOf(rescan_schedule, places.back()).to;
-    if (end.empty()) break;
-    rows.seek(end);
-  }
-  return places;
-}
-
-void goBack(Planner& run) {
-  const WayBack way = *run.state.rolling.way_back;
-  Tables& tables = run.stage.tables;
-  Tables earlier;
-  auto entries = tables[kWayBackEntries].begin();
-  for (const auto& [id, count] : way.entries) {
-    earlier[id].assign(entries, entries + static_cast<ptrdiff_t>(count));
-    entries += static_cast<ptrdiff_t>(count);
-  }
-  for (const TableId id : std::initializer_list<TableId>{kFindingsTable, kPackPlacesTable})
-    earlier[id] = tableOf(tables, id);
-  tables = std::move(earlier);
-  auto state = decode<BackupState>(way.state);
-  state.cursor = run.state.cursor;
-  state.stage_began = run.state.stage_began;
-  state.rolling = std::move(run.state.rolling);
-  run.state = std::move(state);
-  // They are judged again.
-  run.stage.counters.erase(std::string(kMissedChangesCounter));
 }
 
 }  // namespace
 
 bool sweepsBeside(Planner& run) {
   const RollingState& state = run.state.rolling;
-  if (run.state.mode != BackupMode::kLog || !hasShare(run)) return false;
+  if (run.state.mode != BackupMode::kLog || !state.needs_share || !hasShare(run)) return false;
   // The seal must know whether a share has ended, if the verdict rests on that.
   if (state.needs_all || state.rescan_schedule.late(periodOf(run), run.state.walk_began) > 0) return false;
   // The sweep passes over a pending directory, which the night may finish without listing it.
   if (run.state.base->pending > 0) return false;
-  // Background tasks take all stretches at once, so a deadline may leave none finished. And going back would lose the
-  // rereading.
+  // Background tasks take all stretches at once, so a deadline may leave none finished. And no record strikes what
+  // the rereading saves.
   return !(state.was_cut && run.context.parameters.has_deadline) && !needsRereads(run);
 }
 
 void planSweepBeside(Planner& run) {
   RollingState& state = run.state.rolling;
   chooseShare(run);
-  state.beside = std::exchange(state.due, {});
+  state.beside = std::exchange(state.due, state.unreviewed.stretches);
+  std::erase_if(state.beside, [&](uint32_t place) { return state.isUnreviewed(place); });
   for (const uint32_t place : state.beside | std::views::reverse)
     run.stage.tasks.push_back(makeSweepTask(keysOf(state.rescan_schedule, place), run.width));
 }
 
 bool mayHaveLargeDirectories(Planner& run) {
   const RollingState& state = run.state.rolling;
-  return !state.beside.empty() && !state.way_back && !isWindingDown(run) && !isInVain(run) &&
+  return !state.beside.empty() && !state.has_reviewed_large && !isWindingDown(run) && !isInVain(run) &&
          rowCount(tableOf(run.stage.tables, kNamesTable)) > kMostSweptNames;
 }
 
@@ -183,38 +143,38 @@ void planLargeDirectories(Planner& run) {
         makeTask(BackupTask::kFindLarge, keysOf(state.rescan_schedule, place), shareOf(run.width, 16)));
 }
 
-void keepWayBack(Planner& run) {
-  RollingState& rolling = run.state.rolling;
-  if (rolling.beside.empty() || rolling.way_back) return;
-  if (isWindingDown(run) || isInVain(run)) return giveUpSweep(run);
-  BackupState state = run.state;
-  state.rolling = {};
-  WayBack& way = rolling.way_back.emplace(encode(state));
-  Table entries;
-  for (const auto& [id, table] : run.stage.tables) {
-    if (id == kRefreshedObjects || id == kRefreshedPlaces) continue;
-    way.entries[id] = table.size();
-    entries.insert(entries.end(), table.begin(), table.end());
-  }
-  run.stage.tables[kWayBackEntries] = std::move(entries);
+void endLargeDirectories(Planner& run) {
+  if (std::exchange(run.state.rolling.has_reviewed_large, true)) return;
+  if (isWindingDown(run) || isInVain(run)) giveUpSweep(run);
 }
 
 void giveUpSweepIfInVain(Planner& run) {
-  if (isInVain(run)) giveUpSweep(run);
+  // A later night's command has taken the run up, and has a share of its own to see to.
+  const std::optional<Time> stops_at = run.context.parameters.stops_at;
+  const bool is_outdated = stops_at && *stops_at < run.context.services.latest_time() && !isWindingDown(run);
+  if (is_outdated || isInVain(run)) giveUpSweep(run);
 }
 
-// The snapshot is sealed without these records, so trouble with the logs only means that they explain nothing.
+// The snapshot is sealed without these records, so trouble with the logs only means that no finding can be judged.
 void readSinceFirstCut(Planner& run) {
   CatchUpState& state = run.state.catch_up;
   CatchUpState own = state;
-  const std::optional<Cut> end = Logs::noting(run.context, own).cut(state.to_check.back());
-  if (!end) return;
-  // If the logs lose any of them, the next night must rescan.
+  Logs logs = Logs::noting(run.context, own);
+  const std::optional<Cut> end = logs.cut(state.to_check.back());
+  // The next night checks only the last cut. So the one whose changes the snapshot may hold stays the last, unless the
+  // new one is seen to lead on from it.
+  if (!end || !logs.continues(state.to_check.back()) || !areSameLives(state.lives, logs.lives()) || !own.silent.empty())
+    return giveUpSweep(run);
+  // If the logs lose any of these records, the next night must rescan.
   state.to_check.push_back(*end);
   for (const Stretch& stretch : stretchesBetween(state.first, *end)) {
     for (Task& task : logReadTasks(run.context, {stretch, LogRead::kChanges}))
       run.stage.tasks.push_back(std::move(task));
   }
+}
+
+void endReadingSinceFirstCut(Planner& run) {
+  if (run.added(kGapsCounter) > 0) giveUpSweep(run);
 }
 
 // Planner::merge() would take sealed tables along.
@@ -230,35 +190,32 @@ void planStriking(Planner& run) {
 }
 
 void endSweepBeside(Planner& run) {
-  if (run.state.rolling.beside.empty()) return;
-  const bool heeds = run.context.obeys(isWindingDown(run) ? ChurnRule::kKeepUnsweptDue : ChurnRule::kReviewWhatIsLeft);
-  const RescanSchedule::Share left = heeds ? stretchesWithFindings(run) : RescanSchedule::Share();
-  RescanSchedule::Share done = std::exchange(run.state.rolling.beside, {});
-  std::erase_if(done, [&](uint32_t place) { return std::ranges::binary_search(left, place); });
-  run.state.rolling.advance(done, run.state.walk_began);
-  run.state.rolling.was_cut = !left.empty() && isWindingDown(run);
-  if (left.empty() || isWindingDown(run)) return giveUpSweep(run);
-  goBack(run);
-  run.state.rolling.way_back.reset();
-  run.state.rolling.reviewing = left;
+  RollingState& state = run.state.rolling;
+  if (state.beside.empty()) return;
+  const LeftOfShare left = takeLeftOfShare(run);
+  state.advance(left.doneOf(std::exchange(state.beside, {})), run.state.walk_began);
+  state.was_cut = !left.unread.empty() && isWindingDown(run);
+  if (!left.with_findings.empty()) {
+    state.rescan_schedule.moved = run.state.walk_began;
+    state.unreviewed.findings += run.added(kFindingsLeftCounter);
+    state.unreviewed.stretches.insert(state.unreviewed.stretches.end(), left.with_findings.begin(),
+                                      left.with_findings.end());
+    std::ranges::sort(state.unreviewed.stretches);
+  }
+  giveUpSweep(run);
 }
-
-void planReviewingFindings(Planner& run) { run.partition(inputOf(kFindingsTable), reviewing(run.width)); }
 
 void giveUpSweep(Planner& run) {
   RollingState& state = run.state.rolling;
   state.was_cut |= !state.beside.empty() && isWindingDown(run);
   state.beside.clear();
-  state.way_back.reset();
   run.stage.background_tasks = BackgroundTasks::kNone;
-  for (const TableId id : {kFindingsTable, kRefreshedObjects, kRefreshedPlaces, kWayBackEntries})
-    run.stage.tables.erase(id);
+  for (const TableId id : {kFindingsTable, kRefreshedObjects, kRefreshedPlaces}) run.stage.tables.erase(id);
 }
 
 void addBesideTasks(TaskKinds& kinds, Walk& walk) {
   kinds.add(BackupTask::kFindLarge, walk, findLarge);
   kinds.add(BackupTask::kStrikeFindings, walk, strikeFindings);
-  kinds.add(BackupTask::kReviewFindings, walk, reviewLeftFindings);
 }
 
 }  // namespace sheaf

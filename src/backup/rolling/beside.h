@@ -4,8 +4,8 @@
 //
 // Background tasks compare the share with the last snapshot from the night's first moment, so each logged change is
 // among their findings. Once the catalog is sealed, a finding is struck if the night has taken that object or name, or
-// if a record since the first cut makes the next night do so. Usually none is left, and the run publishes. Otherwise it
-// goes back to where it was before it read the late records, reviews what is left, and settles and seals again.
+// if a record since the first cut makes the next night do so. Usually none is left. Otherwise the snapshot names their
+// stretches, and the next run reviews those in a stage. The command starts that run at once (runner/backup_night.cpp).
 
 #include "backup/walk/plan.h"
 
@@ -17,14 +17,13 @@ void planSweepBeside(Planner& run);
 // Those with too many names for the sweep are reviewed in a stage.
 bool mayHaveLargeDirectories(Planner& run);
 void planLargeDirectories(Planner& run);
-void keepWayBack(Planner& run);
+void endLargeDirectories(Planner& run);
 void giveUpSweepIfInVain(Planner& run);
 void readSinceFirstCut(Planner& run);
+void endReadingSinceFirstCut(Planner& run);
 void mergeForStriking(Planner& run);
 void planStriking(Planner& run);
-// It leaves findings only if it has gone back.
 void endSweepBeside(Planner& run);
-void planReviewingFindings(Planner& run);
 
 // The share stays due.
 void giveUpSweep(Planner& run);

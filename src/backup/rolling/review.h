@@ -20,12 +20,13 @@ struct ReviewTask {
 
 // How an object differs from what the catalog has, as far as its id can tell.
 struct Finding {
-  enum Object : uint8_t { kSame, kChanged, kGone, kUnread, kSalvaged };
+  enum Object : uint8_t { kSame, kChanged, kGone, kUnread, kSalvaged, kUnanswered };
   enum Names : uint8_t {
     kSameNames,
     kSomeNames,
     kTooMany,  // for the sweep to compare
     kUnlisted,
+    kNamesUnanswered,
   };
   ObjectId id;
   FileType type = FileType::kUnknown;
@@ -35,6 +36,8 @@ struct Finding {
   std::vector<uint32_t> differing;  // with kSomeNames: their hashOfName(), in ascending order
 
   bool isEmpty() const { return object == kSame && names == kSameNames; }
+  // By a silent server (backup/run/outages.h).
+  bool isUnanswered() const { return object == kUnanswered || names == kNamesUnanswered; }
 };
 
 uint32_t hashOfName(ByteView name);

@@ -10,6 +10,8 @@ namespace sheaf {
 
 // Objects that had changed, and names that differed, though neither the log nor the list said so.
 constexpr std::string_view kMissedChangesCounter = "missed_changes";
+// Findings of a sweep beside the night that no record explains (beside.h). They are not in its snapshot.
+constexpr std::string_view kFindingsLeftCounter = "findings_left";
 
 // When the run is opened.
 void openRolling(Planner& run);
@@ -23,6 +25,7 @@ bool missedAName(Planner& run);
 void giveUpShare(Planner& run);
 // For the new snapshot.
 RescanSchedule rescanScheduleAfter(const BackupState& state);
+uint64_t findingsLeftAfter(const BackupState& state);
 void handOnRescanSchedule(const BackupState& state, Handover& next);
 
 // Sets what is due tonight, and what of that goes by status.

@@ -73,10 +73,15 @@ Cursor scanOnce(Walk& walk, TableId id, const KeyRange& range) {
   return fits ? table.scanWhole(range, Deletions::kHide) : table.scan(range);
 }
 
+void leaveStretchDue(Walk& walk, ObjectId id, Step& step) {
+  const RescanSchedule& schedule = walk.state.rolling.rescan_schedule;
+  step.put(kFindingsTable, keysOf(schedule, schedule.placeOf(id)).from + '\0', {});
+}
+
 // True if the run is winding down. The stretch of that id then stays due.
 bool leavesUnswept(Walk& walk, ObjectId id, Step& step) {
   if (walk.source.allows(WindDownSource::Calls::kAll)) return false;
-  if (walk.state.during(kSweepBeside)) step.put(kFindingsTable, idKey(id), {});
+  leaveStretchDue(walk, id, step);
   return true;
 }
 
@@ -181,7 +186,16 @@ ObjectCapture askFor(const Expected& expected) {
   return asked;
 }
 
+bool isSilence(const Outcome& outcome) { return !outcome.ok() && outcome.error == kSilent.error; }
+
+// Nothing if the directory is gone.
+std::optional<Finding::Names> namesAfter(const Outcome& failure) {
+  if (failure.gone()) return std::nullopt;
+  return isSilence(failure) ? Finding::kNamesUnanswered : Finding::kUnlisted;
+}
+
 Finding::Object compare(const Expected& expected, const ObjectCapture& asked) {
+  if (isSilence(asked.outcome)) return Finding::kUnanswered;
   if (!asked.outcome.ok()) return asked.outcome.gone() ? Finding::kGone : Finding::kUnread;
   const Capture& now = asked.capture;
   const bool is_same = now.is_status ? hashOfStatus(now.attributes) == expected.status
@@ -215,8 +229,7 @@ std::optional<Finding::Names> compareNames(Walk& walk, Directory& directory, con
   for (std::optional<uint64_t> cookie = 0; cookie; most = kPage) {
     if (found.size() > kMostSweptNames) return Finding::kTooMany;
     DirectoryPage page;
-    if (const Outcome outcome = directory.list(*cookie, most, page); !outcome.ok())
-      return outcome.gone() ? std::nullopt : std::optional(Finding::kUnlisted);
+    if (const Outcome outcome = directory.list(*cookie, most, page); !outcome.ok()) return namesAfter(outcome);
     cookie = page.resume;
     for (const DirectoryEntry& entry : page.entries) {
       const uint64_t name = hashOfBytes(entry.name);
@@ -236,11 +249,10 @@ std::optional<Finding::Names> compareNames(Walk& walk, Directory& directory, con
 bool compareDirectory(Walk& walk, const Expected& expected, Finding& finding) {
   std::unique_ptr<Directory> directory;
   const Outcome outcome = walk.source.openDirectory({expected.id}, directory);
-  if (!outcome.ok() && !outcome.gone()) finding.names = Finding::kUnlisted;
-  if (!outcome.ok()) return false;
-  const std::optional<Finding::Names> names = compareNames(walk, *directory, *expected.names, finding.differing);
+  const std::optional<Finding::Names> names =
+      outcome.ok() ? compareNames(walk, *directory, *expected.names, finding.differing) : namesAfter(outcome);
   finding.names = names.value_or(Finding::kSameNames);
-  const std::optional<Attributes> status = directory->status();
+  const std::optional<Attributes> status = outcome.ok() ? directory->status() : std::nullopt;
   return names && status && hashOfStatus(*status) == expected.status;
 }
 
@@ -268,6 +280,8 @@ void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
     compareObjects(walk, batch, places, findings);
   }
   std::erase_if(findings, std::mem_fn(&Finding::isEmpty));
+  // Nothing says that those have changed, and a server that is down can have a large part of the share.
+  if (std::erase_if(findings, std::mem_fn(&Finding::isUnanswered)) > 0) leaveStretchDue(walk, batch[0].id, step);
   if (!leavesUnswept(walk, batch[0].id, step)) report(walk, findings, step);
 }
 
@@ -300,6 +314,36 @@ ObjectId firstSweptId(const Task& task) {
   if (task.kind == AnyKind(BackupTask::kSweepShare).value) return keyId(decode<KeyRange>(task.state).from);
   if (task.kind == AnyKind(BackupTask::kCheckShare).value) return decode<std::vector<Expected>>(task.state)[0].id;
   return {};
+}
+
+RescanSchedule::Share LeftOfShare::doneOf(RescanSchedule::Share share) const {
+  std::erase_if(share, [&](uint32_t place) { return unread.contains(place) || with_findings.contains(place); });
+  return share;
+}
+
+LeftOfShare takeLeftOfShare(Planner& run) {
+  const RescanSchedule& schedule = run.state.rolling.rescan_schedule;
+  LeftOfShare left;
+  TableReader findings(run.cache, tableOf(run.stage.tables, kFindingsTable));
+  for (Cursor rows = findings.scan({}); rows.row();) {
+    const uint32_t place = schedule.placeOf(keyId(rows.row()->key));
+    if (rows.row()->value.empty()) {
+      if (run.context.obeys(ChurnRule::kKeepUnsweptDue)) left.unread.insert(place);
+      rows.next();
+      continue;
+    }
+    if (run.context.obeys(ChurnRule::kReviewWhatIsLeft)) left.with_findings.insert(place);
+    const KeyRange keys = keysOf(schedule, place);
+    if (rows.row()->key == keys.from) {
+      rows.next();
+    } else if (keys.to.empty()) {
+      break;
+    } else {
+      rows.seek(keys.to);
+    }
+  }
+  run.stage.tables.erase(kFindingsTable);
+  return left;
 }
 
 void addSweepTasks(TaskKinds& kinds, Walk& walk) {

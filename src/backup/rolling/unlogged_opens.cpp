@@ -48,11 +48,9 @@ KnownOpens judgeRecords(Planner& run, const KnownOpens& last, bool lacks_no_reco
   if (!hasAny(shown, true) || hasAny(shown, false)) return {};
   if (!goes_on) return {logs.lives};
   KnownOpens opens{last.lives, last.since};
-  bool all_restarted = true;
-  for (size_t log = 0; log < logs.lives.size(); ++log) {
-    if (opens.lives.at(log) == 0) opens.lives[log] = logs.lives[log];
-    all_restarted &= logs.lives[log] != 0 && logs.lives[log] != opens.lives[log];
-  }
+  fillInLives(opens.lives, logs.lives);
+  const bool all_restarted =
+      std::ranges::equal(logs.lives, opens.lives, [](uint64_t now, uint64_t then) { return now != 0 && now != then; });
   const Time now = run.state.walk_began;
   if (all_restarted) opens.since = std::min(opens.since.value_or(now), now);
   return opens;
@@ -69,9 +67,7 @@ KnownOpens::Listed judgeList(Planner& run, const KnownOpens::Listed* last) {
   // Beside opens, a close is logged only if its open was. So each other handle must have been in the last list.
   const bool lacks_closes = last->beside_opens ? last->has_failed : listed.beside_opens;
   listed.beside_opens |= last->beside_opens;
-  for (size_t log = 0; log < listed.lives.size(); ++log) {
-    if (listed.lives[log] == 0) listed.lives[log] = last->lives.at(log);
-  }
+  fillInLives(listed.lives, last->lives);
   // A client that does not come back after a server's restart leaves no record of its handles.
   if (!lacks_closes && listed.lives == last->lives) listed.since = std::min(listed.since, last->since);
   return listed;
@@ -97,6 +93,8 @@ KnownOpens judgeOpens(Planner& run) {
   opens.listed = std::move(listed);
   opens.is_held = is_held;
   if (is_held) opens.since.reset();
+  // That server may have lost the records of writes whose bytes are on the data servers.
+  if (logs.has_new_life && opens.since) opens.since = run.state.walk_began;
   return opens;
 }
 

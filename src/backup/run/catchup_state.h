@@ -31,7 +31,7 @@ struct CatchUpState {
   uint64_t contested = UINT64_MAX;  // directories, before the last round of giving first places
   uint32_t retakes = 0;             // of the cuts, for what happened after them
   bool arrivals_stale = false;      // the catalog may have gained some since kArrivals was written
-  std::vector<uint64_t> lives;      // ChangeLog::life() of each log, before the run looked at anything
+  std::vector<uint64_t> lives;      // ChangeLog::life() of each log, before the run read from it; zero if unknown
   bool undone = false;              // a server may have undone changes that the run has seen
   // The logs whose servers did not answer. The run keeps its place in them, and does without what follows.
   std::set<uint32_t> silent;
@@ -44,6 +44,7 @@ struct CatchUpState {
   int64_t seconds_before_cut = 0;
   std::string flaw_of_list;   // OpenFiles::flaw
   bool is_cut_early = false;  // in the run's first second, so the cuts hold only if the guard has nothing to judge
+  bool has_new_life = false;  // some server, since the last snapshot, though the run goes on from that
 
   bool mayBeLong() const { return persistent && !traits.seeks_cheaply; }
   // Whether the log shows which files are open for writing. One that begins with the run knows no older handle.

@@ -40,6 +40,8 @@ struct tagged::Schema<Handover> {
     visit(optional(59), &Handover::routine_began);
     visit(optional(65), &Handover::exact_looks);
     visit(optional(66), &Handover::share_was_cut);
+    visit(optional(67), &Handover::unreviewed);
+    visit(optional(68), &Handover::lives);
     visit(optional(70), &Handover::lost_wait);
     visit(optional(71), &Handover::earlier_nights);
   }

@@ -39,10 +39,11 @@ struct Handover {
 
   // Where the next night may start.
   std::optional<LogsResume> logs;
-  Bytes bearings;           // SourceInfo::bearings
-  Cut log_seen;             // the place in them up to which the snapshot may have changes; may be empty
-  std::string list_token;   // where the next list of changes must start
-  bool late_token = false;  // it may lack changes from before that, which only a rescan will find
+  Bytes bearings;               // SourceInfo::bearings
+  Cut log_seen;                 // the place in them up to which the snapshot may have changes; may be empty
+  std::vector<uint64_t> lives;  // as CatchUpState's; may be empty
+  std::string list_token;       // where the next list of changes must start
+  bool late_token = false;      // it may lack changes from before that, which only a rescan will find
   // Without `logs`: the place in them at which `tables.writers` is true.
   std::optional<LogsResume> writers_counted;
 
@@ -55,6 +56,7 @@ struct Handover {
   RescanSchedule rescan_schedule;
   std::vector<Time> exact_looks;  // as RollingState's
   bool share_was_cut = false;     // by the deadline
+  Unreviewed unreviewed;
   KnownOpens opens;
   std::vector<KnownPool> pools;
   uint64_t capacity = 0;                   // the size of the root's, which is all that release 0.7.0 knows of them

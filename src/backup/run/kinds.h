@@ -151,7 +151,6 @@ enum class BackupTask : uint8_t {
   kCheckShare,
   kFindLarge,
   kStrikeFindings,
-  kReviewFindings,
 
   // projects/
   kPostMarks,

@@ -51,6 +51,7 @@ struct BackupParameters {
   Bytes bearings;                // for SourceOptions, if the source could not be opened without
   Bytes birth;                   // SourceInfo::birth
   std::optional<OpenFiles> open_files;
+  bool only_reviews = false;  // what the last run's sweep has found, and takes no new share of the rolling rescan
 };
 
 }  // namespace sheaf

@@ -40,7 +40,7 @@ bool Planner::mergeCatalog(size_t deepest, size_t wanted) {
 void Planner::mergeOthers() {
   for (const auto& [id, table] : stage.tables) {
     const bool borrowed = id == kReusableTable || id == kDamagedTable || id == kFormerNamesTable ||
-                          id == kFormerObjectsTable || id == kLastNotesTable || id == kWayBackEntries;
+                          id == kFormerObjectsTable || id == kLastNotesTable;
     if (id >= kNotesTable && id < kFirstInputTable && !borrowed) planMerges(stage, {id}, kSnapshotDepth);
   }
 }

@@ -115,17 +115,28 @@ void RollingState::recut(const std::vector<ObjectId>& cuts) {
   if (exact_looks.size() == exact.stretches.size()) {
     for (size_t i = 0; i < exact_looks.size(); ++i) exact.stretches[i].looked = exact_looks[i];
   }
-  rescan_schedule.recut(cuts);
-  exact.recut(cuts);
+  // Parts of an unreviewed stretch are unreviewed, and so is what it joins. That is how the oldest look is passed on.
+  RescanSchedule reviewed = rescan_schedule;
+  for (uint32_t i = 0; i < reviewed.stretches.size(); ++i) reviewed.stretches[i].looked = {isUnreviewed(i) ? 0 : 1};
+  for (RescanSchedule* each : {&rescan_schedule, &exact, &reviewed}) each->recut(cuts);
+  unreviewed.stretches.clear();
+  for (uint32_t i = 0; i < reviewed.stretches.size(); ++i) {
+    if (reviewed.stretches[i].looked == Time{}) unreviewed.stretches.push_back(i);
+  }
   exact_looks.clear();
   for (const RescanSchedule::Stretch& stretch : exact.stretches) exact_looks.push_back(stretch.looked);
 }
 
 void RollingState::advance(const RescanSchedule::Share& share, Time now) {
+  const Time moved = rescan_schedule.moved;
   rescan_schedule.advance(share, now);
+  // Those belong to an earlier share, and must not make the next one smaller.
+  if (std::ranges::all_of(share, [&](uint32_t place) { return isUnreviewed(place); })) rescan_schedule.moved = moved;
   for (const uint32_t place : share) {
     if (!std::ranges::binary_search(by_status, place)) exact_looks.at(place) = now;
+    std::erase(unreviewed.stretches, place);
   }
+  if (unreviewed.stretches.empty()) unreviewed = {};
 }
 
 void RollingState::chooseByStatus(Duration period, Time now) {

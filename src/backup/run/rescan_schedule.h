@@ -3,7 +3,7 @@
 // What the rolling rescan reviews when. The ids are cut into stretches of about equal size, and each run that follows a
 // log or a list takes those that have waited longest. No rename changes an id, so none gets anything past its turn.
 
-#include <map>
+#include <algorithm>
 
 #include "model/attributes.h"
 
@@ -67,10 +67,11 @@ struct KnownOpens {
   bool operator==(const KnownOpens&) const = default;
 };
 
-// The run as it was between two stages.
-struct WayBack {
-  Bytes state;
-  std::map<uint8_t, uint64_t> entries;  // how many each table had, in the order of kWayBackEntries
+// What a sweep beside a night has found, and no run has saved yet (backup/rolling/beside.h). Snapshots store it.
+struct Unreviewed {
+  RescanSchedule::Share stretches;  // in ascending order
+  uint64_t findings = 0;            // they have at most so many
+  bool operator==(const Unreviewed&) const = default;
 };
 
 struct RollingState {
@@ -86,11 +87,13 @@ struct RollingState {
   // Some files may have been written without a record since their last look, and all of those are due.
   bool needs_all = false;
   KnownOpens opens;
-  RescanSchedule::Share beside;  // what background tasks are sweeping
-  std::optional<WayBack> way_back;
-  bool was_cut = false;  // the last share that was begun, by a deadline
+  RescanSchedule::Share beside;     // what background tasks are sweeping
+  bool has_reviewed_large = false;  // the directories of those stretches that have too many names for the sweep
+  bool was_cut = false;             // the last share that was begun, by a deadline
+  Unreviewed unreviewed;
 
-  // Rescan schedule::recut() and Rescan schedule::advance(), with the exact looks.
+  bool isUnreviewed(uint32_t place) const { return std::ranges::binary_search(unreviewed.stretches, place); }
+  // RescanSchedule::recut() and RescanSchedule::advance(), with the exact looks and what is unreviewed.
   void recut(const std::vector<ObjectId>& cuts);
   void advance(const RescanSchedule::Share& share, Time now);
   // Sets `by_status` to those of `due` whose exact look can wait for their next turn.

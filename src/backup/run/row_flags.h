@@ -27,6 +27,7 @@ enum RowFlag : uint32_t {
   kFailedHints = 1U << 14U,    // follows the paths of a list that led to errors
   kKeepingLost = 1U << 15U,    // writes `~lost`
   kSweepBeside = 1U << 16U,    // the rolling rescan's background tasks
+  kSweepEnd = 1U << 17U,       // waits for those or judges their findings, with the catalog sealed
 };
 
 }  // namespace sheaf

@@ -49,6 +49,7 @@ struct BackupState {
   uint32_t audits = 0;
   uint32_t repairs = 0;
   bool gave_up_contents = false;  // that the store has lost
+  uint64_t listed_reports = 0;    // a hash of those of damage that the seal has seen
   Counters before_audit;
   uint32_t climbs = 0;  // stages that have passed the sums on, since the last audit
   ProjectCounts projects;

@@ -1,5 +1,7 @@
 #include "backup/seal/damage.h"
 
+#include <xxhash.h>
+
 #include <ranges>
 
 #include "backup/keep/tidy.h"
@@ -115,13 +117,28 @@ void runListDamaged(Walk& walk, const ReportedTask& task, Step& step) {
   }
 }
 
-}  // namespace
-
-void planListingNewDamage(Planner& run) {
+Table newReports(Planner& run) {
   Table reports = run.context.repository.damagedFiles(run.context.parameters.name);
   const Table& known = run.stage.tables[kDamagedTable];
   std::erase_if(reports, [&](const Segment& segment) { return std::ranges::count(known, segment) > 0; });
+  return reports;
+}
+
+uint64_t hashOfReports(const Table& reports) {
+  const Bytes bytes = encode(reports);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+}  // namespace
+
+void planListingNewDamage(Planner& run) {
+  const Table reports = newReports(run);
+  run.state.listed_reports = hashOfReports(reports);
   if (!reports.empty()) run.stage.tasks.push_back(makeTask(BackupTask::kListDamaged, ReportedTask{reports}));
+}
+
+bool hasUnlistedDamage(Planner& run) {
+  return run.state.base && hashOfReports(newReports(run)) != run.state.listed_reports;
 }
 
 void planStoreAgain(Planner& run) { run.partition(kDamagedTable, partitioning(run.width)); }

@@ -15,6 +15,8 @@ void planSuspectContents(Planner& run);
 void planFindingSharers(Planner& run);
 // What has been reported since the run opened is an error of its snapshot. The next run stores it again.
 void planListingNewDamage(Planner& run);
+// Whether more has been reported since that.
+bool hasUnlistedDamage(Planner& run);
 
 void addDamageTasks(TaskKinds& kinds, Walk& walk);
 

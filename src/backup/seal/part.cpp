@@ -76,6 +76,7 @@ BackupRows auditing(const FollowUps& follow_ups) {
 
 BackupRows checkingPacks() {
   return {
+    {.id = "seal/late damage", .shown = "seal", .jumps = {{hasUnlistedDamage, "seal/new damage"}}},
     {.id = "seal/packs", .shown = "seal", .reads = {kNewSumsTable, kTopSumsTable},
      .consults = {kCatalog, inputOf(kNewSumsTable), kLastUnscannedTable, kNeededTable, kNotesTable, kPinnedProjectsTable,
          kChangeSignsTable}, .drains = {kPackUsesTable, kPostingsTable},

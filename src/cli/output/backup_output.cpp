@@ -83,6 +83,12 @@ void printNeedsOfAction(const SnapshotInfo& info, const RunReport& report, const
         "time\n",
         info.unproved, info.id);
   }
+  if (result.findings_left > 0) {
+    fmt::print(
+        "the rolling rescan found {} entries that changed without a record or cannot be read. They are left for the "
+        "next backup\n",
+        result.findings_left);
+  }
   if (info.out_of_reach > 0) {
     fmt::print(
         "{} entries were out of reach, for instance on tape, locked or behind a mount, so their present contents may "
@@ -193,17 +199,18 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     if (result.log_is_behind) line["log_behind"] = true;
     if (finished) line["projects"] = countsJson(result.projects);
     line["missed_changes"] = counter(report.run.counters, kMissedChangesCounter);
+    if (finished && result.findings_left > 0) line["missed_changes_left"] = result.findings_left;
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
     line["caveats"] = result.caveats;
     line["seconds"] = report.seconds;
     line["stages"] = stagesJson(report.costs);
     printJson(line);
-  } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete)) {
+  } else if (finished && (!session.quiet || info.verdict != Verdict::kComplete || result.findings_left > 0)) {
     printForPeople(info, report, result, session.quiet);
   }
   if (!finished) return report.exit;
-  if (info.verdict == Verdict::kIncomplete) return Exit::kIncomplete;
+  if (info.verdict == Verdict::kIncomplete || result.findings_left > 0) return Exit::kIncomplete;
   if (info.verdict == Verdict::kComplete) return Exit::kComplete;
   return session.detailed_exit && info.isErrorFree() ? Exit::kPartialWithoutErrors : Exit::kPartial;
 }

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from mounts import SimfsMount, needs_root
 from odd_sources import FEW
 from programs import simfs
@@ -37,3 +39,23 @@ def test_a_change_that_the_walk_has_seen_and_a_power_cut_undoes_leaves_the_snaps
     simfs("set", cluster, "--oss-rate", 0)
     repo.backup(cluster, *FEW, "--rescan")
     assert repo.paths() == [b"quick", b"quick/file", b"quick/new", b"slow", b"slow/file", b"slow/new"]
+
+
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_a_write_whose_records_a_power_cut_takes_between_two_nights_is_saved(repo, owned, simfs_up, loses_power):
+    cluster = simfs_up("--preset", "empty", "--mds", 2, "--oss", 2)
+    mount = owned(SimfsMount, cluster)
+    write(mount.path / "file", b"monday")
+    repo.backup(cluster, *FEW)
+    repo.backup(cluster, *FEW)
+    durable = {journal: journal.stat().st_size for journal in cluster.folder.glob("mds*/journal")}
+    with (mount.path / "file").open("r+b") as file:
+        file.write(b"friday")
+    mount.stop()
+    simfs("down", cluster.folder)
+    for journal, size in durable.items() if loses_power else ():
+        os.truncate(journal, size)
+    simfs("up", cluster.folder)
+    night = repo.backup(cluster, *FEW)
+    assert repo("dump", "latest", "file").out == b"friday"
+    assert night["mode"] == ("rescan" if loses_power else "log")

@@ -1,0 +1,158 @@
+// One fault after each stage of a night from the log in turn, also after the wait for its sweep, and after its end.
+
+#include "backup/fixture.h"
+#include "repository/damage.h"
+#include "support/misses.h"
+
+namespace sheaf {
+namespace {
+
+constexpr int64_t kDay = 86400;
+constexpr const char* kAfterTheNight = "after the night";
+// No backup can know of a fault in the store that comes after its last look there.
+constexpr std::array kAfterTheChecks{"seal/packs", "seal/fold", "seal/lists", "seal/twins", kAfterTheNight};
+
+struct Scene {
+  MemorySite& site;
+  MemoryFilesystem& filesystem;
+  ObjectId still;  // a file that no user touches
+  SnapshotInfo first;
+  std::string row;  // that the fault has followed
+
+  // `each_stage` comes after every stage, and `fault` after the one with that number. False if there is none.
+  bool night(size_t step, const std::function<void()>& each_stage, const std::function<void()>& fault) {
+    uint64_t stamp = 0;
+    size_t steps = 0;
+    site.before_planning = [&](Stage& stage, Services&) {
+      if (stage.state.empty() || std::exchange(stamp, stage.stamp) == stage.stamp || !row.empty()) return;
+      each_stage();
+      if (steps++ < step) return;
+      row = decode<BackupState>(stage.state).cursor.row;
+      fault();
+    };
+    made = site.backUp();
+    site.before_planning = [](Stage&, Services&) {};
+    if (steps == step && row.empty()) {
+      row = kAfterTheNight;
+      fault();
+    }
+    return !row.empty();
+  }
+
+  bool isAfterTheChecks() const { return std::ranges::count(kAfterTheChecks, row) > 0; }
+
+  MemorySite::Night made;
+};
+
+void atEachStep(const std::function<bool(Scene&, size_t step)>& play) {
+  std::set<std::string> rows;
+  for (const uint64_t seed : seeds(2)) {
+    bool has_struck = true;
+    for (size_t step = 0; std::exchange(has_struck, false); ++step) {
+      onSite(seed, {.tells_open_files = true}, [&](MemorySite& site, auto& fs) {
+        SCOPED_TRACE(testing::Message() << "step " << step);
+        site.parameters.rescan_seconds = 3 * kDay;
+        for (MemoryFilesystem::Log& log : fs.logs) log.life = 1;
+        change(fs, kGrowingMix, 30);
+        Scene scene{site, fs, fs.make({kRoot, "still"}, FileType::kRegular)};
+        makeFiles(fs, {kRoot, "draft"}, 3);
+        scene.first = backUp(site).info;
+        change(fs, kGrowingMix, 5);
+        fs.write(fs.at({fs.at({kRoot, "draft"}), "0"}));
+        sleepFor(48h);
+        has_struck = play(scene, step);
+        rows.insert(scene.row);
+      });
+    }
+  }
+  EXPECT_THAT(rows, testing::IsSupersetOf({"catch-up/objects", "seal/audit", "sweep/await", "sweep/strike",
+                                           "seal/packs", kAfterTheNight}));
+}
+
+TEST(FaultAtEachStep, ASnapshotHasNoPackThatWentBeforeItsLastCheck) {
+  atEachStep([](Scene& scene, size_t step) {
+    MemorySite& site = scene.site;
+    site.may_fail_seal = true;
+    bool has_gone = false;
+    const auto lose = [&] {
+      if (!scene.isAfterTheChecks()) site.store->remove(listKeys(*site.store, "packs/" + scene.first.id + "/"));
+      has_gone = true;
+    };
+    // The oracle reads all contents.
+    scene.night(step, [] {}, lose);
+    EXPECT_EQ(scene.made.broken, "");
+    EXPECT_EQ(scene.made.info.verdict, Verdict::kComplete);
+    return has_gone;
+  });
+}
+
+TEST(FaultAtEachStep, ASnapshotIsNotCompleteOverDamageThatWasReportedBeforeItsLastCheck) {
+  for (const bool of_catalog : {false, true}) {
+    atEachStep([&](Scene& scene, size_t step) {
+      std::optional<ObjectId> id = of_catalog ? ObjectId{} : scene.still;
+      const auto report = [&] {
+        reportDamage(scene.site.repository, scene.site.parameters.name,
+                     [&] { return std::exchange(id, std::nullopt); });
+      };
+      if (!scene.night(step, [] {}, report)) return false;
+      EXPECT_EQ(scene.made.info.verdict, scene.isAfterTheChecks() ? Verdict::kComplete : Verdict::kPartial)
+          << scene.row;
+      return true;
+    });
+  }
+}
+
+// A directory is renamed after each stage. The cut loses the records of a write, and may undo all those renames.
+bool cutPower(Scene& scene, size_t step, bool undoes, bool stays_down) {
+  MemoryFilesystem& fs = scene.filesystem;
+  std::vector<size_t> durable;
+  Place place{kRoot, "draft"};
+  const auto rename = [&] {
+    for (size_t log = durable.size(); log < fs.logs.size(); ++log) durable.push_back(fs.logs[log].records.size());
+    const Place from = place;
+    place.name += "x";
+    fs.rename(from, place);
+  };
+  const auto cut = [&] {
+    if (undoes) fs.rename(place, {kRoot, "draft"});
+    for (size_t log = 0; log < fs.logs.size() && !undoes; ++log) durable[log] = fs.logs[log].records.size();
+    fs.write(scene.still);
+    for (size_t log = 0; log < fs.logs.size(); ++log) losePower(fs, log, durable.at(log));
+    if (stays_down) fs.metadata_server_down = (fs.serverOf(kRoot) + 1) % fs.logs.size();
+  };
+  scene.site.parameters.patience_ms = stays_down ? 1000 : 0;
+  scene.site.parameters.has_deadline = stays_down;
+  if (!scene.night(step, rename, cut)) return false;
+  fs.metadata_server_down.reset();
+  scene.site.parameters.has_deadline = false;
+  // So soon that the rolling rescan takes no share.
+  sleepFor(1min);
+  SCOPED_TRACE(scene.row);
+  backUp(scene.site);
+  return true;
+}
+
+TEST(FaultAtEachStep, TheNightAfterAPowerCutHasAllThatTheSourceHas) {
+  for (const bool undoes : {false, true}) {
+    for (const bool stays_down : {false, true})
+      atEachStep([&](Scene& scene, size_t step) { return cutPower(scene, step, undoes, stays_down); });
+  }
+}
+
+TEST(FaultAtEachStep, WhatANightHasSavedStaysSavedWhenItsDataServerDies) {
+  atEachStep([](Scene& scene, size_t step) {
+    MemoryFilesystem& fs = scene.filesystem;
+    const ObjectId directory = makeFiles(fs, {kRoot, "run.tmp"}, 8);
+    scene.site.parameters.patience_ms = 1000;
+    beforeRow(scene.site, "catch-up/objects", [&] { fs.rename({kRoot, "run.tmp"}, {kRoot, "run"}); });
+    if (!scene.night(step, [] {}, [&] { fs.data_server_down = 1; })) return false;
+    // It has not read them yet.
+    if (scene.row == "open" || scene.row == "sweep" || scene.row.starts_with("catch-up")) return true;
+    const SnapshotRows rows(scene.site.repository, scene.made.info);
+    for (const auto& [name, id] : fs.find(directory)->children) EXPECT_TRUE(rows.contents.contains(id)) << scene.row;
+    return true;
+  });
+}
+
+}  // namespace
+}  // namespace sheaf
