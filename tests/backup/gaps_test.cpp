@@ -95,5 +95,36 @@ TEST(Gaps, ANightKeepsADirectoryThatHasMovedBehindItsWalk) {
   }
 }
 
+// One lookup sees the inner directory in the outer, and a later one the outer in the inner. No record tells why.
+TEST(Gaps, TwoDirectoriesThatChangePlacesWithoutRecordsCloseNoCycle) {
+  for (int call = 0; call < 30; ++call) {
+    onSite(1, {.width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId outer = makeFiles(filesystem, {kRoot, "outer"}, 1);
+      const ObjectId inner = makeFiles(filesystem, {outer, "inner"}, 1);
+      const ObjectId home = makeFiles(filesystem, {kRoot, "home"}, 0);
+      filesystem.rename({kRoot, "outer"}, {home, "outer"});
+      backUp(site);
+      filesystem.make({inner, "outer"}, FileType::kRegular);
+      filesystem.remove({inner, "outer"});
+      for (const Place& place : {Place{home, "outer"}, Place{outer, "inner"}}) {
+        filesystem.rename(place, {kRoot, "away"});
+        filesystem.rename({kRoot, "away"}, place);
+      }
+      site.parameters.has_deadline = true;
+      beforeRow(site, "catch-up/names", [&] {
+        filesystem.before_call = [&, left = call](std::string_view) mutable {
+          if (left-- != 0) return;
+          filesystem.rename({outer, "inner"}, {kRoot, "inner"});
+          filesystem.rename({home, "outer"}, {inner, "outer"});
+          filesystem.dropReaders(0);
+        };
+      });
+      EXPECT_EQ(site.backUp().broken, "") << call;
+      filesystem.before_call = [](std::string_view) {};
+      backUp(site);
+    });
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -116,6 +116,30 @@ TEST(Lustre, WhatALostRunHasClearedServesTheNext) {
   }
 }
 
+TEST(Lustre, WhatAReplacedLeadClearsWhileItsSuccessorOpensTheRunIsNoGap) {
+  playOnLustre([](Scene& scene, MemoryFilesystem& fs, MemoryLustre& lustre) {
+    scene.night(BackupMode::kFull);
+    scene.create(kRoot, "early");
+    lengthenLogs(fs, lustre, 16 * 30);
+    const std::unique_ptr<Source> source = makeMemorySource(fs);
+    SegmentCache cache(*scene.store, scene.repository.sealer());
+    Services services{randomName(), scene.repository.sealer(), cache};
+    Group replaced;
+    replaced.spawn([&] {
+      Stage stage;
+      advanceStage(*makeBackup(scene.repository, *source, scene.parameters, services), stage);
+    });
+    // The successor has read how far the copies go, and stalls before it asks the logs about that place.
+    for (const size_t held = lustre.heldRecords(); lustre.heldRecords() == held;) sleepFor(100ms);
+    bool opens = false;
+    scene.before_planning = [&](Stage& stage, Services&) { opens = stage.state.empty(); };
+    fs.before_call = [&](std::string_view call) {
+      if (call == "end" && std::exchange(opens, false)) replaced.wait();
+    };
+    EXPECT_EQ(scene.night(BackupMode::kLog).info.files, 1);
+  });
+}
+
 // Whether the night has looked at every file.
 bool nightWithList(Scene& scene, const std::string& flaw = "") {
   sleepFor(1h);

@@ -2,6 +2,7 @@
 
 #include "backup/catchup/catch_up.h"
 #include "backup/catchup/tasks.h"
+#include "backup/run/handover.h"
 #include "base/driver.h"
 #include "support/memory_lustre.h"
 
@@ -189,8 +190,10 @@ class Trial {
     if (night.info.verdict == Verdict::kIncomplete && !site_.parameters.has_deadline) return "incomplete with no cause";
     if (night.info.verdict == Verdict::kPartial && errors_ == 0 && night.retakes < kMostRetakes)
       return "partial without an error";
-    const bool asked =
-        site_.parameters.rescan || site_.parameters.full || new_rules_ || !site_.filesystem.options.persistent;
+    // A short night may leave its --rescan to the next.
+    const bool is_put_off = readHandover(site_.repository.load(night.info)).rescan_progress.put_off;
+    const bool asked = std::exchange(was_put_off_, is_put_off) || site_.parameters.rescan || site_.parameters.full ||
+                       new_rules_ || !site_.filesystem.options.persistent;
     if (number > 0 && gap_share_ == 0 && !lost && !asked && night.info.mode != BackupMode::kLog) {
       return "walked without a gap";
     }
@@ -217,6 +220,7 @@ class Trial {
   int changes_ = 0;
   int errors_ = 0;
   int gaps_ = 0;
+  bool was_put_off_ = false;
 };
 
 }  // namespace

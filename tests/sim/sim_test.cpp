@@ -1,7 +1,6 @@
 // A quick share of the simulator's seeds, and the tests of the simulator itself.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <ranges>
 
@@ -87,12 +86,6 @@ TEST(Simulator, ManyMachinesWaitOnceForAServerThatIsDown) { sweep(wideOutageWork
 
 TEST(Simulator, NoMachineStandsIdleOnceAServerIsBack) {
   EXPECT_TRUE(sweep(shortOutageWorkload, "short-outage", 12).contains("recovery"));
-}
-
-// A known issue. If a change makes the seed draw otherwise, about one in 3,000 others shows it.
-TEST(Simulator, FaultsAsANightOpensMakeNoGapInTheLog) {
-  const std::string failure = simulate(nightsWorkload, 4'900'270).failure;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "an incremental has walked");
 }
 
 // In these, a machine loses its shard to a copy, or meets the outage as the lead.

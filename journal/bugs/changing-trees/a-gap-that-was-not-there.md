@@ -1,7 +1,11 @@
 # A gap that was not there
 
-**Open.** One of 3,000 new seeds, `simulate nights --seed 4900270`, makes its second night a rescan, with the reason "the change log has a gap since the last snapshot". The simulation had made no gap. The snapshot passes the oracle, so the cost is the rescan.
+**Found by** one of 3,000 seeds of `simulate nights`. Its second night became a rescan, for "a gap since the last snapshot", and the simulation had made none. The cost was the rescan.
 
-The verdict comes from `goOnFrom`, as the run opens. In those seconds both machines are killed, split and short of disk, so several leads try to open the run. One of them may leave the log's registration changed for the next. That is a guess, and the cause is not traced.
+**Cause.** The order of the calls, as a debugger printed it, showed two leads opening the run. On Lustre a lead copies a long log into the store and clears it, before its first commit. The new lead read how far the copies went. The old one, which did not know of it, then copied and cleared more. So the log no longer continued from the place that the new one asked about.
 
-`Simulator.FaultsAsANightOpensMakeNoGapInTheLog` is expected to fail.
+**Wrong guess:** that one lead had left the log's registration changed.
+
+**Fix.** After such an answer the lead reads the copies again, and asks again if they have grown. A true gap costs one more listing.
+
+**Test:** `Lustre.WhatAReplacedLeadClearsWhileItsSuccessorOpensTheRunIsNoGap`. The seed draws otherwise by now.

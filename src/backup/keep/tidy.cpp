@@ -85,9 +85,14 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
   if (spawnPartitions(orphans_, range, tidying_, step)) return;
   std::vector<Bytes> keys;
   std::vector<Bytes> nameless;
+  std::vector<ObjectId> renamed;
   for (Cursor rows = orphans_.scan(range); rows.row(); rows.next()) {
-    if (!rows.row()->value.empty()) continue;  // it has a name again
     const ByteView key = rows.row()->key;
+    if (!rows.row()->value.empty()) {
+      // It has a name again. Only the records of late moves could tell that this is not below itself.
+      if (state_.missesRecords()) renamed.push_back(keyId(key));
+      continue;
+    }
     if (key.substr(kIdBytes) != OrphanRow::kDead) {
       (key.size() == kIdBytes ? nameless : keys).emplace_back(key);
     } else if (isCutShort(walk_)) {
@@ -110,6 +115,10 @@ void Tidier::tidy(const KeyRange& range, Step& step) {
     parallelFor(some.size(), kAtOnce, [&](size_t i) { tidyOne(some[i], step); });
     rest = rest.subspan(some.size());
   }
+  parallelFor(renamed.size(), kBatchConcurrency, [&](size_t i) {
+    const std::optional<ObjectRecord> record = catalog_.record(renamed[i]);
+    if (record && record->attributes.type == FileType::kDirectory) dropIfDetached(renamed[i], step);
+  });
 }
 
 void Tidier::prefetch(std::span<const Bytes> keys) {
