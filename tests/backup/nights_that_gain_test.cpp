@@ -121,5 +121,22 @@ TEST(NightsThatGain, CallNoDirectoryHiddenThatHasMovedBeforeTheRescanCameToIt) {
   }
 }
 
+// A known issue: the scan comes before the log is read.
+TEST(NightsThatGain, AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits) {
+  bool is_saved = true;
+  onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::vector<ObjectId> edited;
+    for (const char* name : {"a", "b", "c"})
+      edited.push_back(filesystem.at({makeFiles(filesystem, {kRoot, name}, 100), "50"}));
+    sleepFor(1h);
+    backUp(site);
+    for (const ObjectId id : edited) filesystem.write(id);
+    site.parameters.full = true;
+    const SnapshotRows rows(site.repository, Night(site, {.begin = 100}).run([] {}));
+    for (const ObjectId id : edited) is_saved &= rows.records.at(id).version == filesystem.find(id)->version;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -6,6 +6,8 @@
 
 #include "backup/keep/tidy.h"
 #include "backup/seal/stored_objects.h"
+#include "backup/walk/postpone.h"
+#include "backup/walk/write.h"
 #include "base/retry.h"
 
 namespace sheaf {
@@ -54,9 +56,15 @@ void runStoreAgain(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectId id = keyId(rows.row()->key);
     const std::optional<ObjectRecord> record = walk.catalog.record(id);
     if (!record || record->attributes.type != FileType::kRegular) continue;
-    spawnFile(walk,
-              {.node = {{id}, kAddUnknown}, .type = FileType::kRegular, .size = record->attributes.size, .alone = true},
-              step);
+    const FileTask file{
+        .node = {{id}, kAddUnknown}, .type = FileType::kRegular, .size = record->attributes.size, .alone = true};
+    if (walk.state.wind_down.postponing == WindDownState::kNothing) {
+      spawnFile(walk, file, step);
+    } else if (!walk.table(kLastPendingTable).get(idKey(id))) {
+      // It waits behind the day's changes, as if the last night had left it pending.
+      skipObject(walk, file, kPostponed, {}, step);
+      leaveOutstandingListing(id, std::nullopt, step);
+    }
   }
 }
 
