@@ -1,1 +1,1 @@
-sheaf_library(backup sheaf_browse sheaf_catalog sheaf_source)
+sheaf_library(backup sheaf_browse sheaf_catalog sheaf_source sheaf_target)

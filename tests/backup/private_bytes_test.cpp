@@ -1,6 +1,9 @@
 // Where a night sees that a directory has gone private or been opened, true rights keep its secrets from others.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
+#include "target/nfs4_acl.h"
 
 namespace sheaf {
 namespace {
@@ -67,9 +70,10 @@ TEST(PrivateBytes, StayPrivateWhateverAPassMeets) {
 bool keepsOlderRights(const Note& note) { return lackOf(note).word == "older_rights"; }
 
 // The secret lies in the directory, or in one below it.
-void openAfterRedacting(MemorySite& site, bool is_deep, bool removes, uint64_t calls, int& listed) {
+void openAfterRedacting(MemorySite& site, bool is_deep, bool removes, bool on_nfs4, uint64_t calls, int& listed) {
   MemoryFilesystem& filesystem = site.filesystem;
   const Homes homes(filesystem);
+  if (on_nfs4) filesystem.setXattrs(homes.paper, {{kNfs4Acl, encodeNfs4Acl({{.rights = 7, .who = "OWNER@"}})}});
   const ObjectId holder = is_deep ? makeFiles(filesystem, {homes.paper, "drafts"}, 3) : homes.paper;
   if (is_deep) filesystem.rename({homes.paper, "salaries"}, {holder, "salaries"});
   sleepFor(1h);
@@ -98,11 +102,30 @@ TEST(PrivateBytes, AnOpenedDirectoryKeepsItsOlderRightsWhileOlderEntriesArePendi
       SCOPED_TRACE(logged);
       onSite(scene, {.logged = logged, .page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem&) {
         if (!logged) mount(site, Trust::Ids::kStable);
-        openAfterRedacting(site, (scene & 1) != 0, (scene & 2) != 0, scene / 4, listed);
+        openAfterRedacting(site, (scene & 1) != 0, (scene & 2) != 0, scene % 3 == 0, scene / 4, listed);
       });
     }
     EXPECT_GT(listed, 0);
   }
+}
+
+// A known issue: the new rights shut somebody out too, so neither set is the narrower.
+TEST(PrivateBytes, ADirectoryThatIsGivenToAnotherGroupShowsItNoOlderEntries) {
+  int shown = 0;
+  for (uint64_t calls = 0; calls < 40; ++calls) {
+    onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const Homes homes(filesystem);
+      filesystem.chmod(homes.paper, 02770);
+      backUp(site);
+      filesystem.remove({homes.paper, "salaries"});
+      filesystem.chgrp(homes.paper);
+      sleepFor(1h);
+      const SnapshotRows rows(site.repository, Night(site, {.begin = calls, .hurry = calls}).run([] {}));
+      shown += rows.names.contains({homes.paper, "salaries"}) &&
+               rows.records.at(homes.paper).attributes.gid == filesystem.find(homes.paper)->attributes.gid;
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
 }
 
 TEST(PrivateBytes, AlsoBetweenTheNightsOfOneRescan) {

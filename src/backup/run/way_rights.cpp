@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
-#include "model/rights.h"
+#include "target/xattrs.h"
 
 namespace sheaf {
 
+bool admitsMore(const Attributes& one, const Attributes& other) {
+  return !admitsNoMore(withTellingAcls(one), withTellingAcls(other));
+}
+
 bool isWider(const Attributes& one, const Attributes& other) {
-  return !admitsNoMore(one, other) && admitsNoMore(other, one);
+  return admitsMore(one, other) && !admitsMore(other, one);
 }
 
 ObjectRecord withRightsOf(ObjectRecord directory, const Attributes& reading) {
@@ -27,8 +31,8 @@ WayRights::WayRights(CatalogView& catalog, ObjectId directory) : directories_{di
 }
 
 bool WayRights::isWiderThan(const Attributes& other) const {
-  return other.type == FileType::kDirectory && !isOpenToAll(other) &&
-         std::ranges::none_of(rights_, [&](const Attributes& own) { return admitsNoMore(own, other); });
+  return other.type == FileType::kDirectory && !isOpenToAll(withTellingAcls(other)) &&
+         std::ranges::all_of(rights_, [&](const Attributes& own) { return admitsMore(own, other); });
 }
 
 }  // namespace sheaf

@@ -8,6 +8,8 @@
 
 namespace sheaf {
 
+// Whether `one` may let in somebody whom `other` does not. An NFSv4 ACL that only restates the mode changes nothing.
+bool admitsMore(const Attributes& one, const Attributes& other);
 // Whether `one` lets in all whom `other` does, and more.
 bool isWider(const Attributes& one, const Attributes& other);
 // With the owner, mode and ACL of another reading of the same directory.
