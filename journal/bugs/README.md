@@ -4,6 +4,9 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Backing up a changing tree
 
+- [Two directories changed places in a night that lacked their records](changing-trees/a-cycle-in-a-night-without-records.md)
+- [A night that waited for its sweep published old checks, and lost files when it went back](changing-trees/a-night-that-went-back.md)
+- [A metadata server's power cut between two nights left no gap](changing-trees/a-power-cut-between-two-nights.md)
 - [A count of links that was older than the name](changing-trees/a-count-older-than-the-name.md)
 - [A damaged copy was blamed on the source](changing-trees/a-damaged-copy-blamed-on-the-source.md)
 - [A read that failed excused a finding of `check`](changing-trees/a-failed-read-excused-a-finding.md)
@@ -61,6 +64,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Short nights and pending work
 
+- [Mending damage came before the day's edits](short-nights/mending-came-before-the-days-edits.md)
+- [On NFSv4 an opened directory never kept its older rights](short-nights/older-rights-on-nfs4.md)
 - [One source's backlog starved the next](short-nights/a-backlog-starved-the-next-source.md)
 - [A lookup that was cut short became an error](short-nights/a-cut-lookup-became-an-error.md)
 - [A cut rescan dropped an untouched name](short-nights/a-cut-rescan-drops-a-name.md)
@@ -162,6 +167,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## What filesystems do
 
+- [Lustre's list of open files failed on ordinary sites, and passed where it lacked a client](filesystems/lists-of-open-files-on-ordinary-sites.md)
 - [A btrfs whose metadata is full could not be freed](filesystems/a-btrfs-without-metadata.md)
 - [A clone was taken for a file on tape](filesystems/a-clone-taken-for-tape.md)
 - [A copy of the files that shares the original's ledger](filesystems/a-copy-at-the-same-path.md)

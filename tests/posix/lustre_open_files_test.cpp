@@ -48,12 +48,29 @@ TEST(LustreOpenFiles, AreReadAsLctlAndParallelShellsPrintThem) {
   }
 }
 
+// Both targets, with no open file.
+Bytes idle(int before, const char* clients, int after) {
+  Bytes text;
+  for (const char* target : {"mdt.home-MDT0000", "mdt.home-MDT0001"}) {
+    text += fmt::format("{0}.num_exports={1}\n{0}.exports.0@lo.uuid=\n{2}{0}.num_exports={3}\n", target, before,
+                        clients, after);
+  }
+  return text;
+}
+
+TEST(LustreOpenFiles, MayBeNoneIfAllClientsAreShownButThoseThatComeOrGo) {
+  for (const auto& [before, after] : {std::pair(2, 2), std::pair(3, 2), std::pair(2, 3)})
+    EXPECT_THAT(parse(idle(before, "a\nb\n", after)), testing::IsEmpty());
+}
+
 TEST(LustreOpenFiles, AreRefusedWithAReason) {
   const Bytes first = "mdt.home-MDT0000.exports.0@lo.open_files=\n";
   for (const auto& [text, reason] : std::vector<std::pair<Bytes, const char*>>{
            {"", "no answer from home-MDT0000, home-MDT0001"},
            {first + "mdt.home-MDT0001.num_exports=7\n", "no answer from home-MDT0001"},
            {"mdt.home-MDT0000.exports.0@lo.uuid=a\nmdt.home-MDT0001.exports.0@lo.uuid=a\n", "no mdt.*.exports.*.open"},
+           {idle(3, "a\nb\n", 3), "only 2 of the 3 clients of home-MDT0000"},
+           {idle(2, "a\n", 2) + idle(2, "a\n", 2), "only 1 of the 2 clients"},
            {"[0x200000401:0x1:0x0]\n", "line 1 has a file, but follows no name"},
            {"mds1: [0x200000401:0x1:0x0]\n", "line 1 has a file, but follows no name"},
            {first + "[0x200000401:0x1", "line 2 is no FID"},

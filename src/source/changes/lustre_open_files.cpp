@@ -34,6 +34,10 @@ std::optional<ObjectId> parseFid(std::string_view text) {
 
 }  // namespace
 
+LustreOpenFiles::LustreOpenFiles(const std::vector<Bytes>& targets) {
+  for (const Bytes& name : targets) targets_.try_emplace(name);
+}
+
 void LustreOpenFiles::read(const ReadSome& input) {
   Bytes buffer;
   for (bool more = true; more;) {
@@ -50,9 +54,21 @@ void LustreOpenFiles::read(const ReadSome& input) {
 }
 
 std::vector<ObjectId> LustreOpenFiles::finish() {
-  if (!silent_.empty()) fail(Fault::kFailed, "it has no answer from {}", fmt::join(silent_, ", "));
-  // The backup itself holds the source's root open.
-  if (!has_list_) fail(Fault::kFailed, "it has no mdt.*.exports.*.open_files");
+  std::vector<Bytes> silent;
+  bool are_all_counted = true;
+  for (const auto& [name, target] : targets_) {
+    if (!target.has_answered) silent.push_back(name);
+    are_all_counted &= target.fewest_clients.has_value();
+  }
+  if (!silent.empty()) fail(Fault::kFailed, "it has no answer from {}", fmt::join(silent, ", "));
+  // A client whose address has changed has no directory, and so no list. An answer that is cut short lacks names too.
+  for (const auto& [name, target] : targets_) {
+    if (target.clients.size() < target.fewest_clients.value_or(0))
+      fail(Fault::kFailed, "it shows only {} of the {} clients of {}", target.clients.size(), *target.fewest_clients,
+           name);
+  }
+  if (!has_list_ && !are_all_counted)
+    fail(Fault::kFailed, "it has no mdt.*.exports.*.open_files, and no mdt.*.num_exports");
   return std::move(ids_);
 }
 
@@ -75,15 +91,20 @@ void LustreOpenFiles::take(std::string_view line) {
     line.remove_prefix(sign + 1);
   }
   // Such a line comes before each server's part, if the tool gathers them.
-  if (line.starts_with("---")) value = Value::kNone;
+  if (line.starts_with("---")) value = {};
   if (line.empty()) return;
-  if (value == Value::kNone) {
+  if (value.kind == Value::kNone) {
     if (line.find("[0x") != ByteView::npos) refuse("has a file, but follows no name of a parameter: omit lctl's -n");
     return;
   }
   const std::optional<ObjectId> id = parseFid(line);
   // Servers that print at once may mix their lines. A file too many costs only a look, so each is taken.
-  if (!id && value == Value::kOther) return;
+  if (!id && value.kind != Value::kOpenFiles) {
+    if (value.kind == Value::kClients && line.find(' ') == ByteView::npos) value.target->clients.emplace(line);
+    if (uint64_t count = 0; value.kind == Value::kClientCount && absl::SimpleAtoi(std::string(line), &count))
+      value.target->fewest_clients = std::min(count, value.target->fewest_clients.value_or(count));
+    return;
+  }
   if (!id) refuse(fmt::format("is no FID: {:?}", line.substr(0, 100)));
   if (ids_.size() == kMostFiles) refuse("names more open files than Sheaf takes");
   ids_.push_back(*id);
@@ -92,14 +113,16 @@ void LustreOpenFiles::take(std::string_view line) {
 // lctl may print nothing of an empty parameter. So a target with no open file answers by the names of its clients.
 LustreOpenFiles::Value LustreOpenFiles::valueOf(std::string_view name) {
   name.remove_prefix(std::string_view("mdt.").size());
-  const size_t end = name.find(".exports.");
-  const Bytes target(name.substr(0, end));
+  const auto found = targets_.find(name.substr(0, name.find('.')));
+  if (found == targets_.end()) return {Value::kOther};
+  Target& target = found->second;
+  name.remove_prefix(found->first.size());
+  if (name == ".num_exports") return {Value::kClientCount, &target};
   const bool is_list = name.ends_with(".open_files");
-  if (end == ByteView::npos || !targets_.contains(target) || (!is_list && !name.ends_with(".uuid")))
-    return Value::kOther;
-  silent_.erase(target);
+  if (!name.starts_with(".exports.") || (!is_list && !name.ends_with(".uuid"))) return {Value::kOther};
+  target.has_answered = true;
   has_list_ |= is_list;
-  return is_list ? Value::kOpenFiles : Value::kOther;
+  return {is_list ? Value::kOpenFiles : Value::kClients, &target};
 }
 
 void LustreOpenFiles::refuse(std::string_view why) const { fail(Fault::kFailed, "line {} {}", line_number_, why); }

@@ -14,21 +14,29 @@ namespace sheaf::posix {
 // Its calls throw Error(kFailed) for what is wrong with the text.
 class LustreOpenFiles {
  public:
-  explicit LustreOpenFiles(const std::vector<Bytes>& targets) : targets_(targets.begin(), targets.end()) {}
+  explicit LustreOpenFiles(const std::vector<Bytes>& targets);
 
   void read(const ReadSome& input);
-  // In any order, with repeats, and perhaps of other filesystems too. Each target must have answered.
+  // In any order, with repeats, and perhaps of other filesystems too. Each target must have answered, and for
+  // as many clients as it counts.
   std::vector<ObjectId> finish();
 
  private:
-  enum class Value : uint8_t { kNone, kOpenFiles, kOther };
+  struct Target {
+    bool has_answered = false;
+    std::set<std::string> clients;
+    std::optional<uint64_t> fewest_clients;  // by its own counts, between which some may have come or gone
+  };
+  struct Value {
+    enum Kind : uint8_t { kNone, kOpenFiles, kClients, kClientCount, kOther } kind = kNone;
+    Target* target = nullptr;
+  };
 
   void take(std::string_view line);
   Value valueOf(std::string_view name);
   [[noreturn]] void refuse(std::string_view why) const;
 
-  std::set<Bytes> targets_;
-  std::set<Bytes> silent_ = targets_;
+  std::map<Bytes, Target, std::less<>> targets_;
   std::map<std::string, Value, std::less<>> values_;  // that each host is printing
   std::vector<ObjectId> ids_;
   uint64_t line_number_ = 0;

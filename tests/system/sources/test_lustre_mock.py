@@ -239,7 +239,8 @@ def test_the_shipped_command_passes_over_a_server_that_fails(repo, lustre, tmp_p
     write(tmp_path / "active", ("Welcome\n" + listing(lustre.path, file)).encode())
     write(tmp_path / "cut", (listing(lustre.path) + "[0x2").encode())
     shell = write(tmp_path / "shell", f"""#!/bin/sh
-[ "$2" = "lctl get_param 'mdt.mock-MDT*.exports.*.open_files' 'mdt.mock-MDT*.exports.*.uuid'" ] &&
+count="'mdt.mock-MDT*.num_exports'"
+[ "$2" = "lctl get_param $count 'mdt.mock-MDT*.exports.*.open_files' 'mdt.mock-MDT*.exports.*.uuid' $count" ] &&
 cat {tmp_path}/$1 && [ $1 = active ]""".encode())
     shell.chmod(0o755)
 
@@ -258,6 +259,22 @@ open-files-command = "REMOTE_SHELL={shell} {OPEN_FILES} {hosts}"
     assert not has_checked_all(night("cut active standby active"), first)
     assert saved(repo, "results") == b"today"
     assert "no answer from mock-MDT0000" in night("cut standby")["rescan_reason"]
+
+
+@pytest.mark.parametrize("clients, error, code, flaw", [
+    (1, "No such device", 19, ""),  # one has left, and nothing is open
+    (2, "No such device", 0, "only 1 of the 2 clients"),  # one has a new address
+    (1, "Permission denied", 0, "no answer from mock-MDT0000")])
+def test_the_shipped_command_tells_a_client_that_has_left_from_one_that_is_not_shown(lustre, clients, error, code, flaw):
+    count = f"mdt.mock-MDT0000.num_exports={clients}"
+    shell = write(lustre.devices.parent / "shell", f"""#!/bin/sh
+printf '%s\\n' {count} mdt.mock-MDT0000.exports.10.0.0.7@o2ib.uuid=4e3c {count}
+echo "error: read_param: 'mdt.mock-MDT0000.exports.10.0.0.8@o2ib.open_files': {error}" >&2
+exit {code}""".encode())
+    shell.chmod(0o755)
+    command = ("--open-files-command", f"REMOTE_SHELL={shell} {OPEN_FILES} mds1")
+    first, night = (lustre.night(*command, days_old=5, rolling="1000d") for _ in range(2))
+    assert has_checked_all(night, first) == bool(flaw) and flaw in night.get("rescan_reason", "")
 
 
 def night_with_opens(lustre, days_old=5):
