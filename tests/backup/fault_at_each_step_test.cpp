@@ -2,6 +2,7 @@
 
 #include "backup/fixture.h"
 #include "repository/damage.h"
+#include "repository/sealed_object.h"
 #include "support/misses.h"
 
 namespace sheaf {

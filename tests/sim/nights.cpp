@@ -72,8 +72,7 @@ class Site {
       if (lists_slowly_ && call == "list") sleepFor(world_.spread(200ms, 1s));
       sleepFor(world_.spread(longest / 10, longest) * (is_slow_ && world_.chance(0.25) ? 10 : 1));
       visit(world_, kSource);
-      if (calls_to_power_cut_ > 0 && --calls_to_power_cut_ == 0)
-        world_.later(0s, [this] { cutPower("power cut in a night"); });
+      if (calls_to_power_cut_-- == 1) world_.later(0s, [this] { cutPower("power cut in a night"); });
       for (; changes_left_ > 0 && world_.chance(0.2); --changes_left_) {
         // Outside the calling process, whose clock is not the filesystem's.
         world_.later(0s, [this] { change(); });
@@ -301,7 +300,8 @@ class Site {
       const bool fails = filesystem_.metadata_server_down || filesystem_.random() % 8 == 0;
       parameters.open_files = fails ? OpenFiles{.flaw = "failed"} : packOpenFiles(filesystem_.openFiles(), wallClock());
     }
-    if (has_power_cuts_ && power_() % 2 == 0) calls_to_power_cut_ = 1 + power_() % (uint64_t{32} << power_() % 5);
+    if (has_power_cuts_ && power_() % 2 == 0)
+      calls_to_power_cut_ = 1 + static_cast<int64_t>(power_() % (uint64_t{32} << power_() % 5));
     const Run run = drive(parameters);
     calls_to_power_cut_ = 0;
     abort.wait();
@@ -495,7 +495,7 @@ class Site {
   // Nor do these. Servers that miss opens restart instead.
   const bool has_power_cuts_ = filesystem_.options.names == 8 || filesystem_.options.names == 9;
   std::mt19937_64 power_{std::mt19937_64(filesystem_.random)()};
-  uint64_t calls_to_power_cut_ = 0;
+  int64_t calls_to_power_cut_ = 0;
   bool has_lost_power_ = false;  // since a night has last asked the servers
   bool lists_slowly_ = false;
   bool may_miss_name_ = false;  // tonight

@@ -12,6 +12,6 @@
 
 **Costs.** If one client leaves and another comes within the command's moment, that night checks every file. If one comes just then, it can hide one with a new address for a night. No real Lustre was run.
 
-**Tests:** `LustreOpenFiles.*`, and `test_the_shipped_command_tells_a_client_that_has_left_from_one_that_is_not_shown`.
+**Tests:** `LustreOpenFiles.*`, and `test_the_shipped_command_tells_a_client_that_has_left_from_a_hidden_one`.
 
 **Open.** On a live CephFS, `rctime` stands still while a client keeps writing through one handle, so the lister does not descend to that file. A view flushes it. No client can ask who holds what open. `test_the_list_of_a_live_tree_names_a_file_that_was_written` is expected to fail.

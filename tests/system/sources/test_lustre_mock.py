@@ -265,7 +265,7 @@ open-files-command = "REMOTE_SHELL={shell} {OPEN_FILES} {hosts}"
     (1, "No such device", 19, ""),  # one has left, and nothing is open
     (2, "No such device", 0, "only 1 of the 2 clients"),  # one has a new address
     (1, "Permission denied", 0, "no answer from mock-MDT0000")])
-def test_the_shipped_command_tells_a_client_that_has_left_from_one_that_is_not_shown(lustre, clients, error, code, flaw):
+def test_the_shipped_command_tells_a_client_that_has_left_from_a_hidden_one(lustre, clients, error, code, flaw):
     count = f"mdt.mock-MDT0000.num_exports={clients}"
     shell = write(lustre.devices.parent / "shell", f"""#!/bin/sh
 printf '%s\\n' {count} mdt.mock-MDT0000.exports.10.0.0.7@o2ib.uuid=4e3c {count}
