@@ -66,6 +66,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 - [Mending damage came before the day's edits](short-nights/mending-came-before-the-days-edits.md)
 - [On NFSv4 an opened directory never kept its older rights](short-nights/older-rights-on-nfs4.md)
+- [Nights that ended without a snapshot](short-nights/nights-without-a-snapshot.md)
+- [One user's deep folder or many links cost everybody's night from a list](short-nights/one-users-folder-in-a-list.md)
 - [One source's backlog starved the next](short-nights/a-backlog-starved-the-next-source.md)
 - [A lookup that was cut short became an error](short-nights/a-cut-lookup-became-an-error.md)
 - [A cut rescan dropped an untouched name](short-nights/a-cut-rescan-drops-a-name.md)

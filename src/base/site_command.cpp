@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -108,13 +109,14 @@ class Shell {
     if (WEXITSTATUS(status) != 0) fail(Fault::kFailed, "{} exited with {}", what_, WEXITSTATUS(status));
   }
 
+  bool hasEnded() const {
+    siginfo_t ended{};
+    return ::waitid(P_PID, pid_, &ended, WEXITED | WNOHANG | WNOWAIT) != 0 || ended.si_pid != 0;
+  }
+
  private:
   void awaitEnd() const {
-    siginfo_t ended{};
-    for (Duration waited{}; waited < kTimeToTidy; waited += 1ms) {
-      if (::waitid(P_PID, pid_, &ended, WEXITED | WNOHANG | WNOWAIT) != 0 || ended.si_pid != 0) return;
-      std::this_thread::sleep_for(1ms);
-    }
+    for (Duration waited{}; waited < kTimeToTidy && !hasEnded(); waited += 1ms) std::this_thread::sleep_for(1ms);
   }
 
   std::string what_;
@@ -158,9 +160,22 @@ void streamSiteCommand(const SiteCommand& command, const std::function<void(cons
   const Descriptor output(ends[0]);
   Shell shell(command, Descriptor(ends[1]));
   bool read_all = false;
+  // A job that it has left running may hold the pipe open. So the output ends with what is in it once the command has.
+  std::optional<int> left;
   withinLimit(command, [&] {
     consume([&] {
-      Bytes bytes = readSome(output);
+      while (!left) {
+        if (shell.hasEnded()) {
+          if (::ioctl(output.get(), FIONREAD, &left.emplace()) != 0) failSystem("cannot read a pipe");
+        } else if (waitReadable(output.get(), kLongestPoll)) {
+          break;
+        }
+      }
+      Bytes bytes = left == 0 ? Bytes() : readSome(output);
+      if (left) {
+        bytes.resize(std::min<size_t>(bytes.size(), *left));
+        *left -= static_cast<int>(bytes.size());
+      }
       read_all = bytes.empty();
       return bytes;
     });

@@ -15,6 +15,8 @@ constexpr Duration kFarewell = 300ms;
 constexpr size_t kMaxUnsentCommits = 16;
 // The walkers for background tasks wait this long for another shard.
 constexpr Duration kBackgroundLinger = 5s;
+// Background tasks that have had no walker for so long will get none, unless others make room.
+constexpr Duration kPatienceForAWalker = 2s;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ class Job::State {
   }
 
   std::optional<Run> run() {
-    race({[this] { main_.pool().run(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); },
+    race({[this] { keepMainWalkers(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); },
           [this] { keepDeadline(); }, [this] { watchOwnCalls(); },
           [this] {
             changed_.await([this] { return status_.stopping; });
@@ -83,6 +85,25 @@ class Job::State {
     return index == kMainSlot ? main_ : extras_[index - 1];
   }
 
+  // A machine may have too few processes or descriptors for both lanes. The stage's walkers then go while they are
+  // idle.
+  void keepMainWalkers() {
+    const auto isInTheWay = [this] {
+      return main_.idle() && !background_tasks_.idle() && !background_tasks_.pool().hasReadyWalker();
+    };
+    while (true) {
+      race({[this] { main_.pool().run(); },
+            [&] {
+              for (Duration waited{}; waited < kPatienceForAWalker; waited = isInTheWay() ? waited + kHeartbeat : 0s) {
+                changed_.await([this] { return !background_tasks_.idle(); });
+                sleepFor(kHeartbeat);
+              }
+            }});
+      lacks_walkers_ = true;
+      changed_.await([this] { return !main_.idle() || background_tasks_.idle(); });
+    }
+  }
+
   void work() {
     Group slots;
     slots.spawn([this] {
@@ -110,7 +131,7 @@ class Job::State {
       race({[&] {
               do {
                 going = extra.runShard();
-              } while (going && linger > 0s && changed_.awaitFor(linger, isCalled));
+              } while (going && linger > 0s && !lacks_walkers_ && changed_.awaitFor(linger, isCalled));
             },
             [&] { extra.pool().run(); }});
     }
@@ -254,6 +275,7 @@ class Job::State {
   std::optional<RunOutage> last_outage_;
   Instant outage_heard_at_;
   bool is_cut_off_ = false;
+  bool lacks_walkers_ = false;  // for both lanes at once
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;

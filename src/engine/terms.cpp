@@ -7,7 +7,7 @@ namespace sheaf {
 
 bool Terms::read() {
   const Instant asked = now();
-  const Time time = clock_.read();
+  Time time = clock_.read();
   Time own = wallClock();
   const bool is_true_time = clock_.isTrue();
   Deadline deadline;
@@ -16,6 +16,9 @@ bool Terms::read() {
   const Limits caps = readLimits(workspace_, run_.name);
   reading.wait();
   const auto before = std::exchange(stored_, {{caps, deadline}});
+  // The command stops the jobs by its steady clock, so a clock that is set back must not put the winding down off.
+  if (before && deadline.window && before->second.window == deadline.window)
+    time = std::max(time, later(time_, asked - time_at_));
 
   if (!is_true_time && !ahead_ && deadline.seemsOver(time, own)) ahead_ = aheadOfStore(*deadline.window);
   own.seconds -= ahead_.value_or(0s) / 1s;

@@ -26,6 +26,12 @@ void streamFile(const std::string& path, const std::function<void(const ReadSome
   consume([&] { return readSome(file); });
 }
 
+// One that hangs must leave the night time for what is done without it.
+Duration limitOf(const BackupParameters& parameters, int parts_of_night, Duration longest) {
+  if (!parameters.stops_at) return longest;
+  return std::clamp<Duration>((parameters.stops_at->seconds - wallClock().seconds) * 1s / parts_of_night, 1s, longest);
+}
+
 std::string lastToken(Repository& repository, const std::string& source) {
   std::string token;
   const std::optional<SnapshotInfo> head = repository.newest(source);
@@ -64,9 +70,13 @@ std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& 
                             origin.command,
                             {"SHEAF_CHANGES_FROM=" + lastToken(repository, parameters.name),
                              "SHEAF_SOURCE=" + (view.empty() ? parameters.location : view), "SHEAF_VIEW=" + view},
-                            kLongestListing};
+                            limitOf(parameters, 2, kLongestListing)};
   try {
-    origin.file.empty() ? streamSiteCommand(command, consume) : streamFile(origin.file, consume);
+    if (origin.file.empty()) {
+      streamSiteCommand(command, consume);
+    } else if (!within(command.limit, [&] { streamFile(origin.file, consume); })) {
+      fail(Fault::kFailed, "{} has not ended within {} s", origin.file, command.limit / 1s);
+    }
   } catch (const Error& error) {
     if (storing) throw;
     return ChangeList{.flaw = fmt::format("the list of changes has failed: {}", error.what())};
@@ -84,15 +94,11 @@ std::optional<OpenFiles> fetchOpenFiles(const ListOrigin& origin, Source& source
     return std::nullopt;
   }
   const std::vector<Bytes> targets = log->logs();
-  SiteCommand command{"the command that lists open files",
-                      origin.open_files_command,
-                      {"SHEAF_SOURCE=" + parameters.location, fmt::format("SHEAF_TARGETS={}", fmt::join(targets, " "))},
-                      kLongestAskingServers};
-  // One that hangs must leave the night its time.
-  if (parameters.stops_at) {
-    const Duration left = (parameters.stops_at->seconds - wallClock().seconds) * 1s;
-    command.limit = std::clamp<Duration>(left / 4, 1s, command.limit);
-  }
+  const SiteCommand command{
+      "the command that lists open files",
+      origin.open_files_command,
+      {"SHEAF_SOURCE=" + parameters.location, fmt::format("SHEAF_TARGETS={}", fmt::join(targets, " "))},
+      limitOf(parameters, 4, kLongestAskingServers)};
   const Time asked = wallClock();
   posix::LustreOpenFiles list(targets);
   try {

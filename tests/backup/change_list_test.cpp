@@ -2,11 +2,15 @@
 
 #include <gtest/gtest-spi.h>
 
+#include <random>
+
 #include "backup/fixture.h"
+#include "backup/list/following.h"
 #include "backup/lister.h"
 #include "backup/night.h"
 #include "backup/rolling/rolling.h"
 #include "support/mounted_source.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -332,6 +336,102 @@ TEST(ChangeList, AFileIsReadThoughTheExcludedLinkThatItNamesHasGone) {
       });
     }
   }
+}
+
+// Returns that, and for how many bytes of keys it has asked.
+std::pair<bool, size_t> askIfHintedBelow(const std::set<Bytes, std::less<>>& hints, ByteView directory) {
+  size_t bytes = 0;
+  const bool is_hinted = isHintedBelow(directory, [&](ByteView key) {
+    bytes += key.size();
+    const auto found = hints.lower_bound(key);
+    return found == hints.end() ? std::nullopt : std::optional<ByteView>(*found);
+  });
+  return {is_hinted, bytes};
+}
+
+TEST(ChangeList, AHintAboveAPathIsFoundWhateverSortsBetween) {
+  std::vector<Bytes> paths{""};
+  for (size_t i = 0; paths.size() < 85; ++i) {
+    for (const char* name : {"a", "a b", "ab", "\xff"}) paths.push_back(paths[i] + (i == 0 ? "" : "/") + name);
+  }
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    std::set<Bytes, std::less<>> hints;
+    for (uint64_t left = random() % 24; left > 0; --left)
+      hints.insert(hintKey(paths[random() % paths.size()], random() % 3 == 0 ? Hint::kBelow : Hint::kEntry));
+    for (const Bytes& path : paths) {
+      const auto covers = [&](const Bytes& above) {
+        return hints.contains(hintKey(above, Hint::kBelow)) && (above.empty() || (path + '/').starts_with(above + '/'));
+      };
+      ASSERT_EQ(askIfHintedBelow(hints, path).first, std::ranges::any_of(paths, covers)) << seed << " " << path;
+    }
+  }
+}
+
+TEST(ChangeList, ADeepPathCostsInProportionToItsLength) {
+  Bytes path = "ann";
+  for (int level = 0; level < 2000; ++level) path += "/folder";
+  const std::set<Bytes, std::less<>> hints{hintKey(path + "/file", Hint::kEntry), hintKey("bob", Hint::kBelow)};
+  EXPECT_LT(askIfHintedBelow(hints, path).second, 2 * path.size());
+}
+
+// What the next night's stages ask of the store, with caches of that size.
+Traffic followWithCaches(MemorySite& site, std::string_view lines, size_t bytes) {
+  site.before_planning = [bytes](Stage&, Services& services) {
+    SegmentCache::State& cache = services.cache.state();
+    cache.blocks = LoadingCache<Block>(bytes);
+    cache.pages = LoadingCache<Page>(bytes);
+    cache.loose = LoadingCache<Page>(bytes);
+  };
+  takeTraffic();
+  follow(site, lines);
+  return takeTraffic();
+}
+
+TEST(ChangeList, AFilesNamesAreNotReadAgainForEachLinkThatItNames) {
+  std::vector<uint64_t> reads;
+  for (const bool excludes_caches : {false, true}) {
+    onSite(1, {.logged = false, .page_entries = 1000}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Ids::kStable);
+      site.parameters.exclude_caches = excludes_caches;
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "a"}, 1);
+      Bytes lines;
+      for (int link = 0; link < 1000; ++link) {
+        const Bytes name = randomName() + randomName() + randomName() + randomName() + randomName() + randomName();
+        filesystem.link(filesystem.at({directory, "0"}), {directory, name});
+        lines += "look a/" + name + "\n";
+      }
+      sleepFor(1h);
+      follow(site, "");
+      reads.push_back(followWithCaches(site, lines, 64 * kKiB).reads);
+    });
+  }
+  EXPECT_LT(reads[1], reads[0] + 4000) << "its names fill seven blocks";
+}
+
+// A known issue: what is tried again becomes a hint by its whole path.
+TEST(ChangeList, WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth) {
+  std::vector<uint64_t> stored;
+  for (const int depth : {40, 160}) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Ids::kStable);
+      std::set<ObjectId> failing;
+      for (ObjectId folder = kRoot; std::ssize(failing) < depth; failing.insert(filesystem.at({folder, "0"})))
+        folder = makeFiles(filesystem, {folder, Bytes(255, 'x')}, 1);
+      filesystem.failing = [&](ObjectId id) { return failing.contains(id); };
+      follow(site, "");
+      uint64_t most = 0;
+      site.before_planning = [&](Stage& stage, Services& services) {
+        TableReader hints(services.cache, tableOf(stage.tables, kHintsTable));
+        uint64_t bytes = 0;
+        for (Cursor rows = hints.scan({}); rows.row(); rows.next()) bytes += rows.row()->key.size();
+        most = std::max(most, bytes);
+      };
+      follow(site, "");
+      stored.push_back(most);
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stored[1], 8 * stored[0]), "stored");
 }
 
 // A stated limit: the list, and the answer at that path, are those for any temporary file.

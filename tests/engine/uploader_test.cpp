@@ -1,6 +1,6 @@
 #include "engine/uploader.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/driver.h"
 #include "repository/pack.h"
@@ -46,6 +46,27 @@ TEST(Uploader, HasFewerPutsUnderWayForFewerWalkers) {
       EXPECT_EQ(surroundings.most_puts, puts);
     });
   }
+}
+
+// A known issue: it is bounded in bytes, so behind a slow link it outlasts the time for winding down.
+TEST(Uploader, HoldsNoMoreThanASlowLinkCarriesInAMinute) {
+  struct SlowLink final : Surroundings {
+    void put(const std::string& /*key*/, ByteView bytes) override {
+      const Budget::Lease turn = link.take();
+      sleepFor(static_cast<int64_t>(bytes.size() / kMiB) * 1s);
+    }
+    Budget link{1};
+  };
+  runFibers(*makeVirtualDriver(1), [&] {
+    SlowLink surroundings;
+    Reachability reachability(surroundings);
+    Uploader uploader(surroundings, reachability, 8);
+    for (int i = 0; i < 100; ++i) uploader.add({std::to_string(i), Bytes(kMiB, 'x')});
+    const Instant began = now();
+    EXPECT_TRUE(uploader.awaitDurable(uploader.mark()));
+    const int64_t seconds = (now() - began) / 1s;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(seconds, 60), "seconds");
+  });
 }
 
 // Each connection carries 90 MB/s, and all share one link.

@@ -1,5 +1,5 @@
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -74,6 +74,25 @@ TEST(Window, ANetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
     scene.pace = Pace::kUsual;
     EXPECT_GT(play(scene).share, 0.9 * most) << "seed " << scene.seed;
   }
+}
+
+// A known issue: it is, where the network has little jitter.
+TEST(Window, AnEvenNetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
+  Scene scene{.walkers = 32,
+              .wanted = 1024,
+              .load = 0,
+              .slots = 64,
+              .service = 150us,
+              .network = 2ms,
+              .crowds = true,
+              .spells = INT64_MAX,
+              .pace = Pace::kGreedy,
+              .warm_up = 2s,
+              .measured = 1s};
+  const double most = play(scene).share;
+  scene.pace = Pace::kUsual;
+  const double usual = play(scene).share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(usual, most * 2 / 3), "usual");
 }
 
 // Idle servers, whose round trips all take 6 ms whatever their windows. After 4 s, the first one's dips show half of

@@ -12,6 +12,10 @@
 
 namespace sheaf {
 
+// Whether a hint has this directory or one above it rescanned. `seek` is given rising keys, and returns the first of
+// the hints' keys that is no lower.
+bool isHintedBelow(ByteView directory, const std::function<std::optional<ByteView>(ByteView)>& seek);
+
 // Whether its list is neither older nor newer than the frozen view that it reads.
 bool hasExactList(const Planner& run);
 // Why the run cannot follow its list from the base snapshot, if so.

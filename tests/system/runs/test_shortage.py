@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from event_clock import hurried
 from format_fixture import inventory
 from programs import wait_until
 from trees import write
@@ -80,3 +81,15 @@ def test_a_lack_of_descriptors_is_never_a_files_fault(repo, tree, tmp_path):
     assert (result.summary["files"], result.summary["errors"]) == (FILES, 0)
     repo("restore", "latest", tmp_path / "out")
     assert inventory(tmp_path / "out") == inventory(tree)
+
+
+@hurried
+def test_a_night_from_the_log_ends_with_the_descriptors_that_it_gets(repo, simfs_up, clock):
+    source = simfs_up("--files", 2000, "--sizes", "tiny", "--mds", 2, "--oss", 2)
+    options = ["--jobs", 1, "--walkers", 8, "--rescan-every", "2min"]
+    repo.backup(source, *options)
+    clock.skip(60)
+    repo.prefix = ["prlimit", "--nofile=56"]
+    night = repo.start("backup", source, *options).wait(seconds=120)
+    assert "carrying on with fewer" in night.stderr
+    assert night.summary["verdict"] == "complete" and night.summary["source_operations"] > 100, "with a rolling rescan"

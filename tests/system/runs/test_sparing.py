@@ -36,11 +36,12 @@ def test_other_commands_spare_users_too(repo, simfs_up, command):
     # So the command has work for a minute.
     simfs("set", cluster, "--latency-us", 20_000 if command == "small restore" else 10_000)
     before = operations(cluster)
-    running = repo.start(*{"verify": ("verify", "latest", "--sample", "100%", *WALKERS),
+    running = repo.start(*{"verify": ("verify", "latest", "--sample", "100%", "--jobs", 1, "--walkers", 8),
                            "diff": ("diff", "latest", cluster, "--read-data"),
                            "small restore": ("restore", "latest", cluster)}[command])
-    wait_until(lambda: operations(cluster) > before + 400, "its work")
-    wait_until(lambda: users_wait_us(cluster) < 300_000, "a short queue")
+    wait_until(lambda: operations(cluster) > before + 600, "its work")
+    # A flood has pauses between its stages.
+    wait_until(lambda: all(users_wait_us(cluster) < 300_000 for _ in range(3)), "a short queue")
     assert running.running()
 
 

@@ -48,11 +48,34 @@ def test_the_command_that_lists_changes_gets_the_view_and_no_secret(repo, tree, 
 
 
 @hurried
-@pytest.mark.parametrize("option", ["--changes-command", "--make-view"])
-def test_a_command_that_hangs_is_killed_with_its_children_at_the_deadline(repo, tree, option):
-    backup = repo.start("backup", tree, *ONE, option, "sleep 1h & sleep 1h", "--stop-at", "1s")
+def test_a_command_that_hangs_is_killed_with_its_children_at_the_deadline(repo, tree):
+    backup = repo.start("backup", tree, *ONE, "--make-view", "sleep 1h & sleep 1h", "--stop-at", "1s")
     assert backup.wait(code=4, seconds=60).summary["snapshot"] is None
     wait_until(lambda: not backup.pids(), "the end of its children")
+
+
+@hurried
+@pytest.mark.parametrize("option", ["--changes-command", "--changes"])
+def test_a_list_that_hangs_is_given_up_in_time_for_a_rescan(repo, tree, tmp_path, option):
+    repo.backup(tree, *ONE, "--changes-command", "echo from; echo end 1")
+    os.mkfifo(tmp_path / "pipe")
+    origin = tmp_path / "pipe" if option == "--changes" else "sleep 1h & sleep 1h"
+    backup = repo.start("backup", tree, *ONE, option, origin, "--stop-at", "30s")
+    summary = backup.wait().summary
+    assert summary["verdict"] == "complete" and "has not ended within" in summary["rescan_reason"]
+    wait_until(lambda: not backup.pids(), "the end of its children")
+
+
+def test_a_list_ends_with_its_command_though_that_leaves_a_job_running(repo, tree, tmp_path):
+    repo.backup(tree, *ONE, "--changes-command", "echo from; echo end 1")
+    gate = tmp_path / "gate"
+    # More than a pipe holds.
+    command = f"echo from 1; seq -f 'look %g' 10000; echo end 2; ({held(gate)}) 2>/dev/null &"
+    try:
+        backup = repo.start("backup", tree, *ONE, "--changes-command", command)
+        assert backup.wait(seconds=120).summary["mode"] == "list"
+    finally:
+        gate.unlink()
 
 
 def test_a_prune_while_the_list_is_read_does_no_harm(repo, tree, tmp_path):
