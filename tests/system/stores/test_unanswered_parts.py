@@ -17,6 +17,7 @@ proxy, saved = test_s3_servers.proxy, test_s3_servers.saved
 
 UNANSWERED = ["lose", "late", "page", (502, "BadGateway"), (503, ""), (499, "ClientDisconnected")]
 REFUSED = [(503, "SlowDown"), (500, "InternalError")]
+ONE_BUNDLE = [*SMALL, "--checkpoint-interval", 600]
 FIRST_SEED = int(os.environ.get("SHEAF_FIRST_SEED", 0))
 
 
@@ -53,7 +54,8 @@ class Parts:
 
 
 def fill(tree, seed):
-    for number in range(3):
+    """More than a pack and a part, so that a copy too sends several parts."""
+    for number in range(5):
         write(tree / f"large-{number}", random.Random(f"{seed} {number}").randbytes(6 << 20))
 
 
@@ -83,7 +85,7 @@ def test_no_command_completes_an_upload_with_a_part_that_came_late_or_twice(owne
 
     parts = Parts(proxy, draw)
     fill(tree := tmp_path / "tree", seed)
-    assert origin.backup(tree, *SMALL, "--checkpoint-interval", 600)["verdict"] == "complete"
+    assert origin.backup(tree, *ONE_BUNDLE)["verdict"] == "complete"
     origin("copy", "--to", copy.location, *SMALL)
     origin("check", "--read-data", *SMALL)
     assert_whole(copy, tree)
@@ -97,7 +99,7 @@ def test_a_part_that_the_store_itself_refuses_costs_no_upload(saved, proxy, tmp_
     faults = iter(REFUSED)
     parts = Parts(proxy, lambda path: next(faults, None) if "partNumber=2" in path else None)
     proxy.requests.clear()
-    saved.backup(tmp_path / "tree", *SMALL)
+    saved.backup(tmp_path / "tree", *ONE_BUNDLE)
     begun = {path.partition("uploadId=")[2] for _, path, _ in proxy.requests if ".bundle?partNumber" in path}
     assert parts.struck["packs"] == len(REFUSED) and begun <= parts.completed
 
@@ -106,7 +108,7 @@ def test_a_part_that_the_store_itself_refuses_costs_no_upload(saved, proxy, tmp_
 def test_a_backup_ends_on_a_link_that_breaks_in_every_large_bundle(saved, proxy, tmp_path):
     fill(tmp_path / "tree", 0)
     parts = Parts(proxy, lambda path: "lose" if "partNumber=2" in path else None)
-    assert saved.backup(tmp_path / "tree", *SMALL)["verdict"] == "complete"
+    assert saved.backup(tmp_path / "tree", *ONE_BUNDLE)["verdict"] == "complete"
     parts.check()
     assert_whole(saved, tmp_path / "tree")
 
@@ -116,7 +118,7 @@ def test_the_night_after_a_check_mends_a_bundle_that_lacks_a_part(owned, minio, 
     repo = owned(Sheaf, minio.location(), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
     repo.init(tmp_path / "ledger")
     fill(tree := tmp_path / "tree", 0)
-    repo.backup(tree, *SMALL)
+    repo.backup(tree, *ONE_BUNDLE)
     last = next(tmp_path.glob("**/data/sheaf/repo/packs/**/part.3"))
     last.with_name("part.2").unlink()
     repo("check", *SMALL)
