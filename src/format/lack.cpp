@@ -127,6 +127,9 @@ void applyTag(const Note& note, Lack& lack) {
         "is an automounter's, and may have names that it does not list; set its browse_mode, and name all in its map");
     lack.word = "unlisted_mounts";
     lack.flaw = "entries, perhaps: its automounter did not list all that it can mount";
+  } else if (is(Note::kLacksAttributes, ENOPROTOOPT)) {
+    lack.meaning = "is on a mount that hides ACLs, so none is saved of it or of anything below it";
+    lack.flaw = "ACLs, here and below: the backup's mount hid them";
   } else if (is(Note::kLacksAttributes, EFBIG)) {
     outOfReach("is saved, but has more blocks than data, and its holes are too large to read");
     lack.word = "unproved_holes";

@@ -144,6 +144,7 @@ struct Schema<RunFacts> {
     visit(optional(26), &RunFacts::doubts);
     visit(required(27), &RunFacts::is_filtered);
     visit(optional(28), &RunFacts::lineage);
+    visit(optional(35), &RunFacts::caveats);
   }
 };
 

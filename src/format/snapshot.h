@@ -143,6 +143,7 @@ struct RunFacts {
   bool rescan_is_late = false;  // the rolling one, by more than its period
   bool is_filtered = false;     // it no longer has all that its run saved
   Lineage lineage;
+  std::vector<std::string> caveats;  // SourceInfo's
 
   // Releases 0.3.0 and 0.4.0 kept this part of the handover here (backup/run/handover.h). It is only read.
   std::string list_token;

@@ -21,6 +21,7 @@ struct Pool {
   bool tells_disks = false;     // else a member whose disk has been emptied looks the same
   uint64_t size = 0;            // in bytes, or 0
   bool size_is_sum = false;     // of the servers or disks that are up
+  bool misses_writes = false;   // some leave a file's times as they are
   bool operator==(const Pool&) const = default;
 };
 

@@ -4,6 +4,7 @@ import uuid
 from pathlib import Path
 
 from mounts import unmount
+from pools import under_clock
 from programs import Background, run, wait_until
 from servers import free_port
 
@@ -81,7 +82,7 @@ class Ceph:
     def mount_behind(self, path: Path) -> Path:
         """As a client whose clock is an hour behind."""
         path.mkdir()
-        self.spawn("env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "-1h", "ceph-fuse", path)
+        self.spawn(*under_clock("-1h"), "ceph-fuse", path)
         wait_until(path.is_mount, "the client", START_SECONDS)
         return path
 

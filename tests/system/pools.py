@@ -7,6 +7,11 @@ from mounts import Local, unmount
 from programs import Background, run, wait_until
 
 
+def under_clock(offset: str) -> tuple[str, ...]:
+    """A command under which another sees its clock moved, and files' times as they are."""
+    return "env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", offset
+
+
 class Union:
     """A mergerfs. Each disk is a tmpfs, mounted on a branch that lies on `system`, which is just as large."""
 

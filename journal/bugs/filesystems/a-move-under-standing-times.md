@@ -8,7 +8,11 @@
 **Fix.** Where [a change need not have moved them](../../what-times-prove.md), the source adds a hash of the names to a directory's
 stamp. Whether a stamp is young goes by the start of the walk, so that it gets a hash either every time or never.
 
-**Left.** A directory of over 100,000 names is still judged by its times, since the hash is taken in one call. So is every directory in
-a rescan that takes several nights, which keeps no stamps of its own.
+**Left.** A directory of over 100,000 names is still judged by its times, since the hash is taken in one call. So is one
+that a slow client changes between the nights of a long rescan.
 
-**Test:** `test_a_directory_that_moves_on_the_second_disk_during_the_walk_is_found`.
+**Cost.** A rescan of several nights keeps no hashes, so on a union it ends unproved, even if the tree was still. That was first left
+alone for the sake of still trees, until a test showed a `complete` snapshot with six files of nine.
+
+**Tests:** the last two of `test_mergerfs.py`. The first of them passed without the fix until Sheaf's clock was put ahead, since a
+directory that has just changed is listed again anyway.

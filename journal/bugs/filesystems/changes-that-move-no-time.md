@@ -10,6 +10,6 @@ read in each rescan. Contents are read again by the rereading that `--full` and 
 ctime. The first night after release 0.7.0 begins one on GlusterFS. On CephFS it would be of the whole tree for a rare fault, so there
 only `--full` mends what that release has missed.
 
-**Left.** A crossed mount gets the attributes, but no routine rereading. A slow client's `setfacl` on a file of CephFS waits for it too.
+**Left.** A crossed CephFS gets no routine rereading, and a slow client's `setfacl` on a file waits for one.
 
 **Tests:** `test_gluster.py` and `test_cephfs.py`.

@@ -10,6 +10,9 @@ a snapshot.
 a directory in a snapshot gets the quota of the live one, at one more lookup; directories that release 0.7.0 saved are asked once
 more. If the snapshot is mounted by itself, the summary says that quotas are not saved.
 
-**Left.** A restore says nothing of what a whole filesystem hides, such as BeeGFS's layouts, and a crossed mount gets no caveat.
+A client of BeeGFS that hides ACLs does not list them either. There the highest directory of the mount is listed, and stands for all.
+A snapshot keeps the caveats of its summary, also those of crossed mounts' kinds, and a restore repeats them. Layouts that no release
+can save do not change its exit code, or no restore from such a filesystem could end with 0.
 
-**Test:** `test_an_acl_that_the_mount_lists_and_refuses_is_a_lack`.
+**Tests:** `test_an_acl_that_the_mount_lists_and_refuses_is_a_lack`, and
+`test_a_restore_tells_of_hidden_acls_and_of_layouts_that_were_not_saved`. The quota was tried only with a shim for the kernel's client.

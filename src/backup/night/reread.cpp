@@ -28,10 +28,10 @@ void verify(Walk& walk, const Segment& segment, Step& step) {
 }
 
 // An old record is read again whenever its file can be.
-bool isOutstanding(const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
+bool isOutstanding(ObjectId id, const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
   const bool has_contents = record.data == ObjectRecord::kChunked || record.content.size > 0;
   return state.until > 0 && !state.only_when_met && has_contents && !record.old &&
-         (state.covers(stamp, record.attributes.ctime) || record.unfinished);
+         (state.covers(id, stamp, record.attributes.ctime) || record.unfinished);
 }
 
 std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const Place& place) {
@@ -49,7 +49,7 @@ void findOutstanding(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
     const ObjectRecord record = decodeRecord(rows.row()->value);
-    const bool outstanding = isOutstanding(record, rows.row()->stamp, walk.state.reread) ||
+    const bool outstanding = isOutstanding(key.id, record, rows.row()->stamp, walk.state.reread) ||
                              (!record.old && walk.hasOldHoles(key.id, record));
     if (!outstanding || walk.isUnseen(key.id)) continue;
     const std::vector<Place> places = walk.catalog.places(key.id, 1);
@@ -76,16 +76,22 @@ void findOutstanding(Walk& walk, const KeyRange& range, Step& step) {
 }
 
 // An earlier release has made none. Its young files are given up to --full, since any file may have been one.
-void beginRoutineIfDue(Planner& run, Time tonight, bool begins_full) {
+void beginRoutineIfDue(Planner& run, Time tonight) {
   RereadState& state = run.state.reread;
-  const bool of_all = run.context.source.info().undated_writes == SourceInfo::kAnyFile;
-  const Time last = run.handover().routine_began.value_or(of_all ? Time{} : run.state.base->started);
+  const SourceInfo::UndatedWrites own = run.context.source.info().undated_writes;
+  RereadScope scope{.is_routine = true, .spares_own = own == SourceInfo::kNoFile};
+  for (const KnownPool& each : run.handover().pools) {
+    if (each.pool.misses_writes && isOnCrossedMount(each.top)) scope.crossed.push_back(each.top);
+  }
+  state.routine_began = run.handover().routine_began;
+  if (scope.spares_own && scope.crossed.empty()) return;
+  const Time last = state.routine_began.value_or(own == SourceInfo::kYoungFiles ? run.state.base->started : Time{});
   const auto period = static_cast<int64_t>(run.context.parameters.rescan_seconds);
-  state.routine_began = begins_full ? tonight : last;
+  state.routine_began = last;
   const bool is_busy = state.until > 0 && !state.only_when_met;
   if (is_busy || period == 0 || std::abs(tonight.seconds - last.seconds) / kPeriodsBetweenRoutines < period) return;
-  state = {.until = run.state.base_stamp, .scope = {.is_routine = true}, .routine_began = tonight};
-  if (!of_all) state.scope.since = Time{std::min(last, tonight).seconds - kSlowestClient / 1s};
+  if (own == SourceInfo::kYoungFiles) scope.since = Time{std::min(last, tonight).seconds - kSlowestClient / 1s};
+  state = {.until = run.state.base_stamp, .scope = std::move(scope), .routine_began = tonight};
 }
 
 }  // namespace
@@ -94,19 +100,21 @@ void openRereading(Planner& run, bool begins_full) {
   RereadState& state = run.state.reread = {};
   const SourceInfo& source = run.context.source.info();
   const Time tonight = source.made.value_or(run.context.parameters.started);
-  if (source.undated_writes != SourceInfo::kNoFile) state.routine_began = tonight;
+  if (source.undated_writes != SourceInfo::kNoFile || run.context.parameters.cross_mounts)
+    state.routine_began = tonight;
+  const std::optional<Time> if_all_is_read = state.routine_began;
   if (!run.state.base) return;
   const Snapshot& base = run.context.base(run.state);
   const Handover& last = run.handover();
   state = {.until = last.reread_until, .stores = last.stores_again, .scope = last.reread_scope};
   state.in_walk = state.only_when_met = last.rereads_when_met;
   if (last.young_until > 0 && !run.context.source.info().trust.exactVersions()) state.until = last.young_until;
-  if (source.undated_writes != SourceInfo::kNoFile) beginRoutineIfDue(run, tonight, begins_full);
+  beginRoutineIfDue(run, tonight);
   if (begins_full) {
     state = {.until = base.stamp,
              .stores = true,
              .in_walk = !run.context.parameters.has_deadline,
-             .routine_began = state.routine_began};
+             .routine_began = if_all_is_read};
   }
   state.holes_until = last.holes_until;
 }
@@ -157,7 +165,7 @@ void handOnRereads(const Planner& run, const SnapshotInfo& info, Handover& next)
   if (!isViewUnconfirmed(run)) return;
   // A routine reading starts anew later. Any other is joined with that of what this run has saved.
   const bool has_more = next.reread_until > 0 && !state.scope.is_routine;
-  if (next.reread_until > 0 && !has_more) next.routine_began = state.scope.since;
+  if (next.reread_until > 0 && !has_more) next.routine_began = state.scope.since.value_or(Time{});
   next.reread_scope = {.above = has_more ? state.scope.above : run.state.base_stamp};
   next.reread_until = run.stage.stamp;
   next.stores_again = true;

@@ -16,9 +16,11 @@ struct FormerSnapshot {
 
 // What narrows a rereading. Snapshots store it, so fields may only be appended.
 struct RereadScope {
-  uint64_t above = 0;         // only records with a higher stamp
-  std::optional<Time> since;  // only files with no earlier ctime
-  bool is_routine = false;    // another will follow, and take what this one has missed
+  uint64_t above = 0;             // only records with a higher stamp
+  std::optional<Time> since;      // only files with no earlier ctime
+  bool is_routine = false;        // another will follow, and take what this one has missed
+  bool spares_own = false;        // no file on the source's own mount
+  std::vector<ObjectId> crossed;  // the tops of the other mounts that a routine one reads, each as a whole
   bool operator==(const RereadScope&) const = default;
 };
 
@@ -33,9 +35,7 @@ struct RereadState {
   RereadScope scope;
   std::optional<Time> routine_began;  // as Handover's
 
-  bool covers(uint64_t stamp, Time ctime) const {
-    return stamp <= until && stamp > scope.above && ctime >= scope.since.value_or(ctime);
-  }
+  bool covers(ObjectId id, uint64_t stamp, Time ctime) const;
 };
 
 // See backup/walk/rounds.h.

@@ -215,6 +215,8 @@ Stillness askStillness(Walk& walk, const Handle& directory, std::optional<Time> 
         rows.row()->stamp <= rescan_progress.stamp || (rows.row()->stamp <= rescan_progress.view_stamp && is_old(0));
     still = is_older ? still || (same && (last.settled || frozen)) : still && same;
   }
+  // Passes compare the names there, but only within one night.
+  still &= !(now.misses_names && walk.state.wind_down.goes_on);
   if (still) return {{}, std::move(now)};
   const auto predates = [&](Time time) {
     return outcome.ok() &&

@@ -239,6 +239,7 @@ RestoreRequest makeRestoreRequest(Session& session, const RestoreOptions& option
     if (!wished.top.empty() && !wished.only_file && !snapshot.resolve(wished.top).isDirectory()) {
       chooseOneFile(Bytes(wished.top), options.target, names_link, *paths, found);
     }
+    for (const std::string& caveat : snapshot.snapshot().facts.caveats) warn("of this snapshot's source, " + caveat);
     found.selective = !paths->everything();
     if (!wished.only_file) checkExcludes(snapshot, found, options.target, *paths);
     const bool has_place_for_lost = wished.with_lost && wished.top.empty();

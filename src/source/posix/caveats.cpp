@@ -2,6 +2,8 @@
 
 #include <sys/xattr.h>
 
+#include <algorithm>
+
 #include "model/rights.h"
 #include "source/posix/gluster.h"
 #include "source/posix/tiers.h"
@@ -23,10 +25,16 @@ bool hidesAcls(const Node& root) {
 
 bool hidesXattrs(const Volume& volume, const Node& root) { return volume.traits().hides_xattrs && hidesAcls(root); }
 
+void addCaveatOfKind(const Traits& traits, std::vector<std::string>& caveats) {
+  if (traits.unsaved.empty()) return;
+  std::string caveat = fmt::format("{} are not saved", traits.unsaved);
+  if (std::ranges::count(caveats, caveat) == 0) caveats.push_back(std::move(caveat));
+}
+
 std::vector<std::string> caveatsOf(const Volume& volume, const Node& root) {
   const Traits& traits = volume.traits();
   std::vector<std::string> caveats;
-  if (!traits.unsaved.empty()) caveats.push_back(fmt::format("{} are not saved", traits.unsaved));
+  addCaveatOfKind(traits, caveats);
   if (hidesXattrs(volume, root)) {
     caveats.push_back(fmt::format(
         "{} are not saved, since this client hides them: enable sysXAttrsEnabled and sysACLsEnabled on every machine "

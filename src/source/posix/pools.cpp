@@ -66,7 +66,7 @@ Members subvolumesOfGluster(const Mount& mount) {
 
 Pool poolOf(const Volume& volume, const Node& root) {
   const Mount& mount = volume.mount();
-  Pool pool{.size_is_sum = volume.traits().pool};
+  Pool pool{.size_is_sum = volume.traits().pool, .misses_writes = volume.traits().times.miss_writes};
   // A directory with a quota shows that as the size.
   const Node top = pool.size_is_sum ? Node(::open(mount.point.c_str(), O_PATH | O_CLOEXEC), O_PATH) : Node();
   const bool has_top = top && top.mountId() == mount.id;

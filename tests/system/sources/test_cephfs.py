@@ -13,6 +13,7 @@ from churning import Churn
 from conftest import require
 from mounts import Bound, Local, needs_root, unmount
 from odd_sources import held_at
+from pools import under_clock
 from programs import Sheaf, run, wait_until
 from trees import MIB, assert_identical, describe, write
 
@@ -219,7 +220,7 @@ def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, site, slow):
 
 def test_a_write_by_a_client_with_a_slow_clock_is_saved_within_four_periods(repo, site, slow):
     def night(days):
-        repo.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", f"+{days}d"]
+        repo.prefix = list(under_clock(f"+{days}d"))
         return repo.backup(site.source, "--rescan-every", "7d", *FEW)["files_read"]
 
     write(site.users / "table", b"before")
@@ -239,7 +240,7 @@ def test_a_layout_that_was_removed_does_not_come_back(repo, site):
     (site.users / "scratch").mkdir()
     os.setxattr(site.users / "scratch", "ceph.dir.layout", LAYOUT)
     # No client's clock is that slow, so nothing else puts the directory's times in doubt.
-    repo.prefix = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "+2d"]
+    repo.prefix = list(under_clock("+2d"))
     repo.backup(site.source, *VIEWS, *FEW)
     os.removexattr(site.users / "scratch", "ceph.dir.layout")
     repo.backup(site.source, *VIEWS, *FEW)

@@ -6,9 +6,9 @@ import time
 import pytest
 
 from conftest import require
-from mounts import needs_root
+from mounts import Bound, needs_root
 from odd_sources import FEW, fill, listed, saved
-from pools import Gluster
+from pools import Gluster, under_clock
 from programs import run, wait_until
 from trees import MIB, write
 
@@ -22,16 +22,12 @@ def start(owned):
     return lambda **options: owned(Gluster, **options)
 
 
-def under_clock(offset):
-    return "env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", offset
-
-
-def night(repo, gluster, days, *options, code=0):
+def night(repo, gluster, days, *options, code=0, source=None):
     """So many days from now, when all stamps are old. The client's cache has run out, as it has after a day."""
     cached = time.monotonic() + 1.5
     wait_until(lambda: time.monotonic() > cached, "the cache to run out")
     repo.prefix = list(under_clock(f"+{days}d"))
-    return repo.backup(gluster.path / "site", *FEW, *options, code=code)
+    return repo.backup(source or gluster.path / "site", *FEW, *options, code=code)
 
 
 def acl(path):
@@ -107,3 +103,18 @@ def test_a_write_into_a_later_shard_is_saved_within_four_periods(repo, start):
         os.fsync(file.fileno())
     assert [night(repo, gluster, days, *every)["files_read"] for days in (3, 23)] == [0, 1]
     assert saved(repo, "image") == image.read_bytes()
+
+
+def test_of_a_source_that_crosses_into_it_only_its_own_files_are_read_again(repo, start, owned, tmp_path):
+    gluster = start()
+    image = write(gluster.other / "image", os.urandom(MIB))
+    source = fill(tmp_path / "source")
+    run("sync", *source.iterdir())  # or they would be read again each night
+    (source / "pool").mkdir()
+    owned(Bound, gluster.path, source / "pool")
+    options = ("--cross-mounts", "--rescan-every", "7d")
+    for days in (1, 2):
+        night(repo, gluster, days, *options, source=source)
+    run("fallocate", "--punch-hole", "--length", 8192, image)
+    assert [night(repo, gluster, days, *options, source=source)["files_read"] for days in (3, 23)] == [0, 1]
+    assert saved(repo, "pool/image") == image.read_bytes()

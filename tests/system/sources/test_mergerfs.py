@@ -7,16 +7,20 @@ import pytest
 from conftest import require
 from mounts import needs_root
 from odd_sources import FEW, fill, held_at, saved
-from pools import Union
+from pools import Union, under_clock
+from programs import wait_until
 from trees import write
 
 pytestmark = needs_root
 
 
 @pytest.fixture
-def union(owned, tmp_path):
+def union(repo, owned, tmp_path):
     """Three files on each of two disks."""
-    require("mergerfs", "./dev installs it")
+    for program in ("mergerfs", "faketime"):
+        require(program, "./dev installs it")
+    # A directory that has just changed is listed again, whatever its times say.
+    repo.prefix = list(under_clock("+2d"))
     made = owned(Union, "a", "b", path=tmp_path / "site/pool")
     write(made.disk("a") / "ann/gate", b"text")
     fill(made.disk("a") / "ann/data", 2)
@@ -96,3 +100,19 @@ def test_a_directory_that_moves_on_the_second_disk_during_the_walk_is_found(repo
     summary = backup.wait().lines("summary")[0]
     assert (summary["verdict"], summary["files"]) == ("complete", 6)
     assert saved(repo, "moved/f0") == b"run 0"
+
+
+def test_no_complete_snapshot_lacks_what_has_moved_on_the_second_disk_between_the_nights_of_a_rescan(repo, union):
+    deep = "/".join(["deep"] * 60)
+    (union.disk("a") / deep).mkdir(parents=True)
+    moving = fill(union.disk("b") / deep / "run")
+
+    def has_listed_the_root():
+        """The cap allows far fewer calls than it takes to get to the bottom."""
+        summary = repo("backup", union.path, *FEW, "--json", "--max-ops", 20, "--stop-at", "5s", code=4).summary
+        return summary["snapshot"] and {b"ann", b"deep"} <= set(repo.paths())
+    wait_until(has_listed_the_root, "a short night", 400)
+    moving.rename(union.disk("b") / "moved")
+    repo.backup(union.path, *FEW, "--stop-at", "1h", "--max-ops", 0, code=None)
+    assert night(repo, union.path) == ("complete", 9)
+    assert {line["files"] for line in repo.json("snapshots") if line["verdict"] == "complete"} == {9}

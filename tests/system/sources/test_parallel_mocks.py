@@ -107,6 +107,18 @@ def test_the_summary_says_what_is_not_saved(repo, owned, kind, settings, words):
         assert set(caveats) <= set(repo("backup", source, *options, env=settings).stdout.splitlines())
 
 
+@pytest.mark.parametrize("crossed", [False, True])
+def test_a_restore_tells_of_hidden_acls_and_of_layouts_that_were_not_saved(repo, owned, tmp_path, crossed):
+    (tmp_path / "site").mkdir()
+    mock = owned(Mock, repo, "beegfs", tmp_path / "site/mount")
+    run("setfacl", "-m", "u:1001:r", write(mock.source / "file", b"text"))
+    source = (tmp_path / "site", "--cross-mounts") if crossed else (mock.source,)
+    assert "BeeGFS's layouts" in repo.backup(*source, *FEW, env={"BEEGFS_HIDES": "acls"})["caveats"][0]
+    assert "hides ACLs" in repo("skipped", "latest").stdout
+    told = repo("restore", "latest", tmp_path / "copy", *FEW, code=3).stderr
+    assert "BeeGFS's layouts" in told and "ACLs, here and below" in told
+
+
 def test_unchanged_files_gain_their_acls_once_the_client_shows_them(repo, owned):
     mock = owned(Mock, repo, "beegfs")
     repo.prefix[1] += f":{BIN / 'old_ctimes.so'}"
