@@ -67,7 +67,7 @@ class Gluster:
 
     BRICKS = (0, 1)
 
-    def __init__(self, folder: Path, acl: bool = True, shards: bool = False) -> None:
+    def __init__(self, folder: Path, acl: bool = True, shards: bool = False, cache_seconds: int = 1) -> None:
         self.folder, self.disk = folder, Local(folder, "xfs", folder / "bricks", "320M")
         self.servers: dict[int, Background] = {}
         self.clients: dict[Path, Background] = {}
@@ -79,7 +79,8 @@ class Gluster:
         below = [f"site-client-{number}" for number in self.BRICKS]
         layers: list[tuple[str, str, dict[str, object]]] = [
             ("site-dht", "cluster/distribute", {}), ("site-shard", "features/shard", {"shard-block-size": "4MB"}),
-            ("site-utime", "features/utime", {}), ("site-md-cache", "performance/md-cache", {})]
+            ("site-utime", "features/utime", {}),
+            ("site-md-cache", "performance/md-cache", {"md-cache-timeout": cache_seconds})]
         for name, kind, options in layers:
             if shards or name != "site-shard":
                 graph.append(translator(name, kind, below, options))

@@ -218,10 +218,18 @@ def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, site, slow):
     assert repo.backup(site.source, *VIEWS, *FEW)["files"] == 1
 
 
-def test_a_write_by_a_client_with_a_slow_clock_is_saved_within_four_periods(repo, site, slow):
+@pytest.mark.parametrize("crossed", [
+    False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="open bug: it is not read again there"))])
+def test_a_write_by_a_client_with_a_slow_clock_is_saved_within_four_periods(repo, site, slow, owned, tmp_path, crossed):
+    source, table = (site.source,), "table"
+    if crossed:
+        (tmp_path / "top/site").mkdir(parents=True)
+        owned(Bound, site.source, tmp_path / "top/site")
+        source, table = (tmp_path / "top", "--cross-mounts"), "site/table"
+
     def night(days):
         repo.prefix = list(under_clock(f"+{days}d"))
-        return repo.backup(site.source, "--rescan-every", "7d", *FEW)["files_read"]
+        return repo.backup(*source, "--rescan-every", "7d", *FEW)["files_read"]
 
     write(site.users / "table", b"before")
     with (site.source / "table").open("rb"):  # a client that has the file to itself would stamp it
@@ -230,7 +238,7 @@ def test_a_write_by_a_client_with_a_slow_clock_is_saved_within_four_periods(repo
         with (slow / "table").open("r+b") as file:
             file.write(b"after.")
         assert night(22) == 1
-    assert repo("dump", "latest", "table").out == b"after."
+    assert repo("dump", "latest", table).out == b"after."
     # Its stamp was over a day old at that reading, so it is in doubt no longer.
     night(23)
     assert night(44) == 0

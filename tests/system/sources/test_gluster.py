@@ -57,8 +57,10 @@ def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, start):
     assert night(repo, gluster, 1)["files"] == 2
 
 
-def test_a_file_that_another_client_has_renamed_has_only_its_new_name(repo, start):
-    gluster = start()
+@pytest.mark.parametrize("cache_seconds", [
+    1, pytest.param(60, marks=pytest.mark.xfail(strict=True, reason="open bug: a long cache keeps the old name"))])
+def test_a_file_that_another_client_has_renamed_has_only_its_new_name(repo, start, cache_seconds):
+    gluster = start(cache_seconds=cache_seconds)
     site = fill(gluster.other / "site")
     night(repo, gluster, 1)
     (site / "f0").rename(site / "thesis")

@@ -1,5 +1,6 @@
 """A real mergerfs, which shows no error for a disk that has gone, and only the first disk's times."""
 
+import os
 import shutil
 
 import pytest
@@ -28,10 +29,10 @@ def union(repo, owned, tmp_path):
     return made
 
 
-def held_before_data(repo, union):
+def held_before_data(repo, union, *options):
     """When `ann` has been listed, and `ann/data` has not."""
     gate = write(union.disk("a") / "ann/gate", b"changed")
-    return held_at(gate, repo, union.path, "--json", reads=0)
+    return held_at(gate, repo, union.path, "--json", *options, reads=0)
 
 
 def night(repo, *source, code=0):
@@ -94,8 +95,12 @@ def test_a_disk_that_was_added_is_sound_and_is_missed_though_none_of_its_files_w
     assert night(repo, union.path) == ("complete", 8)
 
 
-def test_a_directory_that_moves_on_the_second_disk_during_the_walk_is_found(repo, union):
-    with held_before_data(repo, union) as backup:
+@pytest.mark.parametrize("other_names", [
+    0, pytest.param(100_000, marks=pytest.mark.xfail(strict=True, reason="open bug: so many are not compared"))])
+def test_a_directory_that_moves_on_the_second_disk_during_the_walk_is_found(repo, union, other_names):
+    for number in range(other_names):
+        os.mknod(union.disk("a") / f"other{number}")
+    with held_before_data(repo, union, "--exclude", "/other*") as backup:
         (union.disk("b") / "ann/data/run").rename(union.disk("b") / "moved")
     summary = backup.wait().lines("summary")[0]
     assert (summary["verdict"], summary["files"]) == ("complete", 6)
