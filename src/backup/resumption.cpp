@@ -63,6 +63,20 @@ std::vector<std::string> differences(const BackupParameters& begun, const Backup
   return found;
 }
 
+// A first run can take weeks, and an edit to the site's standing rules must not stop the nights meanwhile.
+std::string remarkOnOptionsNotTaken(const BackupParameters& begun, const BackupParameters& wanted) {
+  std::vector<std::string_view> changed;
+  if (begun.excludes != wanted.excludes) changed.emplace_back("the exclude patterns");
+  if (begun.first != wanted.first && !wanted.first.empty()) changed.emplace_back("the paths of --first");
+  if (begun.projects != wanted.projects) changed.emplace_back("the patterns of --projects");
+  if (begun.rescan_seconds != wanted.rescan_seconds) changed.emplace_back("the days of --rescan-every");
+  if (begun.keep_lost_seconds != wanted.keep_lost_seconds) changed.emplace_back("the days of --keep-lost");
+  if (begun.reader != wanted.reader && wanted.reader.starts_with("cl")) changed.emplace_back("the ids of --changelog-user");
+  if (changed.empty()) return "";
+  return fmt::format("{} have changed since the open run began. It keeps its own, and the new ones apply from the next run",
+                     fmt::join(changed, " and "));
+}
+
 }  // namespace
 
 Resumption mayResumeBackup(const BackupParameters& begun, const BackupParameters& wanted) {
@@ -76,13 +90,7 @@ Resumption mayResumeBackup(const BackupParameters& begun, const BackupParameters
             Fault::kFailed};
   }
   const std::vector<std::string> found = differences(begun, wanted);
-  // A first run can take weeks, and an edit to the site's standing rules must not stop the nights meanwhile.
-  if (found.empty() && begun.excludes != wanted.excludes) {
-    return {Resumption::kResume,
-            "the exclude patterns have changed since the open run began. It keeps its own, and the new ones apply from "
-            "the next run"};
-  }
-  if (found.empty()) return {};
+  if (found.empty()) return {Resumption::kResume, remarkOnOptionsNotTaken(begun, wanted)};
   return {Resumption::kRefuse,
           fmt::format("the open run of {} began with other options: {}. Repeat those to resume it.", begun.location,
                       fmt::join(found, "; "))};

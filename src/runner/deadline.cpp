@@ -85,6 +85,11 @@ bool isEnding(Workspace& workspace, const Run& run) {
   return isSealing(workspace, run) || isWindingDown(workspace, run);
 }
 
+bool isOlderThanCommand(const Run& run, Time command_began) {
+  constexpr Duration kFreshRun = 10min;
+  return run.kind == kBackupKind && command_began.seconds - run.started.seconds > kFreshRun / 1s;
+}
+
 void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted) {
   Workspace& workspace = runner.workspace();
   const std::optional<Run> run = openRunOf(workspace, wanted.name);

@@ -10,7 +10,10 @@ namespace sheaf {
 // Whether the open run of a backup will look no further at the source: it is winding down, or has come to its seal.
 bool isEnding(Workspace& workspace, const Run& run);
 
-// Such a run cannot be the night's own, which must see the source as it is now. If it was stopped, this publishes it:
+// Whether a backup began too long before a command to stand for that command's own. A repeat after Ctrl-C is in time.
+bool isOlderThanCommand(const Run& run, Time command_began);
+
+// An ending run cannot be the night's own, which must see the source as it is now. If it was stopped, this publishes it:
 // one that was winding down also without the source, if that is not as it was. It has then done the --full or --rescan
 // that `wanted` may repeat. It also ends a stopped run that its own user has twice been unable to resume.
 void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted);

@@ -79,6 +79,7 @@ struct Runner::State {
   Site site;
   std::optional<Deadline::Window> window;  // of the run that it drives
   std::string run_of_window;
+  bool met_earlier_deadline = false;
   ScratchTables scratch{isDirectory(options.scratch) ? options.scratch : "", hostName()};
 };
 
@@ -123,7 +124,8 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
       }
     });
   }
-  if (window && role == Role::kDrives) helpers.spawn([&] { upholdDeadline(run, estimator); });
+  if (role == Role::kDrives && (window || run.kind == kBackupKind))
+    helpers.spawn([&] { upholdDeadline(run, estimator); });
   if (!options.stop_at.empty()) {
     helpers.spawn([&, wait = timeUntil(options.stop_at)] {
       sleepFor(wait);
@@ -153,6 +155,10 @@ void Runner::State::setDeadline(const Run& run, bool closes_at_once) {
 void Runner::State::upholdDeadline(const Run& run, const Estimator& estimator) {
   Instant tried_until;
   const auto uphold = [&](Deadline& deadline) {
+    met_earlier_deadline |= deadline.window && (!window || deadline.window->end < window->end);
+    // Somebody wants it ended, and not only in time.
+    met_earlier_deadline &= !deadline.closes_at_once;
+    if (!window) return;
     if (const std::optional<uint64_t> left = estimator.outlook().seconds_left; left && now() >= tried_until)
       tried_until = now() + deadline.hurryIfLate(wallClock(), static_cast<int64_t>(*left) * 1s);
     if (deadline.window && deadline.window->end <= window->end) return;
@@ -289,8 +295,15 @@ bool Runner::abandon(const Run& run) {
 Workspace& Runner::workspace() { return state_->site.workspace(); }
 
 RunReport Runner::drive(const Run& run) {
-  state_->setDeadline(run, /*closes_at_once=*/false);
-  return state_->work(run, Role::kDrives);
+  for (bool had_met_one = false;; had_met_one = true) {
+    state_->setDeadline(run, /*closes_at_once=*/false);
+    state_->met_earlier_deadline = false;
+    RunReport report = state_->work(run, Role::kDrives);
+    const bool has_met_one = state_->met_earlier_deadline && run.kind == kBackupKind;
+    report.met_earlier_deadline = had_met_one || has_met_one;
+    // That stops all jobs, but ends only the other command's night.
+    if (!has_met_one || report.failure != kStoppedByDriver || !report.run.live()) return report;
+  }
 }
 
 RunReport Runner::close(const Run& run) {

@@ -30,6 +30,7 @@ struct RunReport {
   Costs costs;                  // of the whole run, if it finished
   bool lacks_room = false;      // that is why it did not
   bool met_fault = false;       // likewise, of any kind, and no request to stop
+  bool met_earlier_deadline = false;  // of another command that drove the same backup
 };
 
 // Holds a workspace, and drives runs in it.

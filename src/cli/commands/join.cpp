@@ -93,7 +93,7 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   for (size_t sources_done = 0; next;) {
     const Run run = *std::exchange(next, std::nullopt);
     // The command that publishes last night's run goes on to open its own.
-    const bool outdated = wait && isEnding(workspace, run);
+    const bool outdated = wait && (isEnding(workspace, run) || isOlderThanCommand(run, wallClock()));
     const RunReport report = lend(session, runner, run, wait);
     exit = report.exit;
     const Exit told = exit == Exit::kComplete ? tellIfInTime(session, workspace, report) : Exit::kComplete;
