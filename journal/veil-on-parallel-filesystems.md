@@ -73,7 +73,7 @@ The request must name something that is gone by then. Either that is a second ob
 | The same, linking the open descriptor | About 2 fewer, by a count of the calls | Not built. A stopped process would then depend on the server to refuse a link to a removed file, where now its own lookup fails. |
 | **The same, with a directory's files in the order of their data servers** | **37.3 to 38.5; 1.28 to 1.32** | Chosen. A staging directory's default then changes less often. That gains less where there are many servers. |
 
-So the promise costs a third more operations, and the goal of 1.15 is given up for it. In return, files are made on Lustre by the calls that [were tried on a real one](restore-on-lustre.md), and the race for a directory's default is gone with its code. The tree is still built out of sight. Local disks, NFS and `simfs://` make files there directly, as before.
+So the promise costs a third more operations, and the goal of 1.15 is given up for it. In return, files are made on Lustre by the calls that [were tried on a real one](restore-on-lustre.md), and the race for a directory's default is gone with its code. The tree is still built out of sight. Local disks and `simfs://` make files there directly, and [NFS no longer does](bugs/restores/the-veil-and-a-weaker-promise.md).
 
 **What it showed.** At 3 ms a request, 6,000 files took 24.0 s this way, against 17.5 by the path and 32.6 in 0.6.0. 4.0 s of that went into clearing the area. Each call in flight has a staging directory, and all of them lay in one, whose lock they were made and removed under in turn. 19 machines would have had tens of thousands.
 Now each process has a directory for its own: 1.8 s with four walkers, and 20.4 s in all. These are single runs on four crowded cores. With an optimised build, three runs in turn took 17.7 s (16.9 to 18.0) against 30.0 (29.9 to 31.8), which is 0.59. `restore_mount` had 38.2 operations (up to 38.5), which is 1.31.

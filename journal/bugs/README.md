@@ -294,6 +294,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A live `diff` called a rewritten file "only attributes"](restores/a-link-hid-other-contents.md)
 - [On bindfs a stopped restore took its own directory for a user's](restores/a-mkdir-without-the-sticky-bit.md)
 - [A restore exited with 0 over wrong bytes, after a power cut of the target's server](restores/a-power-cut-of-the-targets-server.md)
+- [The veil had weakened a promise, and a shorter manual had weakened more](restores/the-veil-and-a-weaker-promise.md)
 - [A repair took forged contents for small files](restores/a-repair-took-forged-small-files.md)
 - [A restore into a bind mount undid what an open restore would have kept](restores/a-restore-behind-a-bind-mount.md)
 - [A restore overwrote what users had moved aside or into place](restores/a-restore-followed-what-users-moved.md)

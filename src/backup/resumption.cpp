@@ -71,10 +71,12 @@ std::string remarkOnOptionsNotTaken(const BackupParameters& begun, const BackupP
   if (begun.projects != wanted.projects) changed.emplace_back("the patterns of --projects");
   if (begun.rescan_seconds != wanted.rescan_seconds) changed.emplace_back("the days of --rescan-every");
   if (begun.keep_lost_seconds != wanted.keep_lost_seconds) changed.emplace_back("the days of --keep-lost");
-  if (begun.reader != wanted.reader && wanted.reader.starts_with("cl")) changed.emplace_back("the ids of --changelog-user");
+  if (begun.reader != wanted.reader && wanted.reader.starts_with("cl"))
+    changed.emplace_back("the ids of --changelog-user");
   if (changed.empty()) return "";
-  return fmt::format("{} have changed since the open run began. It keeps its own, and the new ones apply from the next run",
-                     fmt::join(changed, " and "));
+  return fmt::format(
+      "{} have changed since the open run began. It keeps its own, and the new ones apply from the next run",
+      fmt::join(changed, " and "));
 }
 
 }  // namespace

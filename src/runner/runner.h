@@ -25,11 +25,11 @@ struct RunReport {
   Counters counters;  // the part of `run.counters` that this invocation added
   Counters earlier;   // of an outdated run that was finished first
   double seconds = 0;
-  std::string failure;          // why it did not finish
-  Exit exit = Exit::kComplete;  // kIncomplete or kFailed if it did not
-  Costs costs;                  // of the whole run, if it finished
-  bool lacks_room = false;      // that is why it did not
-  bool met_fault = false;       // likewise, of any kind, and no request to stop
+  std::string failure;                // why it did not finish
+  Exit exit = Exit::kComplete;        // kIncomplete or kFailed if it did not
+  Costs costs;                        // of the whole run, if it finished
+  bool lacks_room = false;            // that is why it did not
+  bool met_fault = false;             // likewise, of any kind, and no request to stop
   bool met_earlier_deadline = false;  // of another command that drove the same backup
 };
 

@@ -28,6 +28,12 @@ class Restoring : public InDirectory {
   std::unique_ptr<TargetObject> out_;
 };
 
+// A client's late request would bring back a name that a user has removed.
+POSIX_TEST(Restoring, OnNfsEveryFileComesByWayOfAStagingArea) {
+  const auto target = openPosixTarget({root_ / "out"}, attributesOf(FileType::kDirectory), &posix::traitsOf("nfs4"));
+  EXPECT_FALSE(target->habits().makes_files_in_veil);
+}
+
 POSIX_TEST(Restoring, ReplacesOnlyAsAsked) {
   openTarget();
   make("a", "one");

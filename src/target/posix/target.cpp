@@ -57,9 +57,9 @@ class PosixTarget final : public Target {
     const TargetMounts::Mounted& mounted = mounts_.of(root_, root_.status());
     const Traits& own = mounted.volume.traits();
     veils_ = keepsIds(own);
-    // A network filesystem's client that stalls inside the call has followed the path already
+    // A network filesystem's client may know the old path, or have followed it before it stalled
     // (journal/veil-on-parallel-filesystems.md).
-    makes_files_in_veil_ = own.layouts == nullptr && !mounted.durability->syncsEachFile();
+    makes_files_in_veil_ = (own.local || own.type == "zfs") && own.layouts == nullptr;
     is_nfs4_ = mounted.volume.mount().type == "nfs4";
     is_nfs_ = is_nfs4_ || mounted.volume.mount().type == "nfs";
     reads_ahead_ = own.local && !own.in_memory;
