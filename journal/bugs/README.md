@@ -334,6 +334,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Hard links came back as separate files, with no remark](restores/restore-split-links.md)
 - [Restores went wrong on NFS, under an automounter, under quotas, and where names fold](restores/restores-on-nfs-and-under-quotas.md)
 - [Restores that could not finish, or lost names and attributes](restores/restores-that-could-not-finish.md)
+- [What an earlier attempt had left in the veil filled the disk, and split links](restores/what-an-earlier-attempt-left-hidden.md)
+- [A directory above a listed path kept the restore's time](restores/a-refusal-taken-for-a-users-change.md)
 - [`--overwrite` lost writes that came close to its beginning, or to a rename](restores/writes-close-to-a-restores-steps.md)
 
 ## Browsing

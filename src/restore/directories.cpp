@@ -83,18 +83,23 @@ class NameSorter {
   size_t bytes_ = 0;
 };
 
+// For a directory that is filled in sight. What an earlier attempt has built of it may be half written, and would only
+// take up room.
+void discardHiddenCopy(Context& context, const Place& place) {
+  context.staging.requireLatelyUncleared(context.moment.area(Area::kFiles));
+  context.staging.discardVeiled(*context.openVeilFor(place.parent), place.name, [](TargetObject& /*tree*/) {});
+}
+
 // Where to make it: in its parent, or in the veil if it is the top of a new tree.
 TargetDirectory homeOf(Context& context, const DirectoryTask& task) {
   TargetDirectory home = task.target;
   if (!home.veils_below || context.scope.wayTo(task.id) != nullptr) return home;
-  const std::unique_ptr<TargetObject> veil = context.openVeilFor(task.place.parent);
   if (home.origin != Origin::kNew &&
       openObject(context.target, home.handle, FileType::kDirectory)->lookUp(task.place.name)) {
-    // What an earlier attempt has built of it may be half written, and would only take up room.
-    context.staging.discardVeiled(*veil, task.place.name, [](TargetObject& /*tree*/) {});
+    discardHiddenCopy(context, task.place);
     return home;
   }
-  home.handle = veil->handle();
+  home.handle = context.openVeilFor(task.place.parent)->handle();
   home.origin = Origin::kUnfinished;
   home.veiled = true;
   return home;
@@ -188,7 +193,10 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
   // CephFS moves nothing from one quota to another.
   const bool is_border =
       task.target.stages_locally || (task.depth > 0 && std::ranges::any_of(saved.xattrs, isUnlisted));
-  task.target.veils_below = may_veil && context.scope.wayTo(task.id) != nullptr && !is_border;
+  const bool has_stand_in = may_veil && context.scope.wayTo(task.id) != nullptr;
+  task.target.veils_below = has_stand_in && !is_border;
+  if (has_stand_in && is_border && task.depth > 0)
+    attempt(context, step, task.place, [&] { discardHiddenCopy(context, task.place); });
   if (isOwn(task.target.origin)) {
     task.target.way = way.through(way.fit(saved), saved, parameters.own_user);
     task.target.has_token = false;

@@ -6,6 +6,7 @@
 #include "browse/difference.h"
 #include "model/project_id.h"
 #include "model/rights.h"
+#include "model/unlisted_xattrs.h"
 #include "restore/approach.h"
 #include "restore/entering.h"
 #include "restore/worker.h"
@@ -74,10 +75,8 @@ class Entrance {
     const bool overwrites = parameters_.overwrite != Overwrite::kNever && !entered_.came_later;
     if (entered_.origin == Origin::kReopened && overwrites)
       context_.originals.notePlace(entered_, parent.object(), task_.place.name, directory_);
-    const bool made_by_earlier_wave =
-        context_.scope.wasPassed(task_.id) && isOwn(parameters_.root.origin) && !becomesBorder(context_, saved_);
-    entered_.stages_locally |=
-        entering != Entering::kAsUnfinished && !made_by_earlier_wave && context_.target.habits().has_borders;
+    entered_.stages_locally |= entering != Entering::kAsUnfinished && context_.target.habits().has_borders &&
+                               !wasMadeByEarlierWave(parent.object());
     if (isOwn(entered_.origin)) return Entered{entered_};
     // The other restore will give it its saved rights.
     if (facts.anothers) return entered(way_.fit(saved_));
@@ -89,6 +88,16 @@ class Entrance {
     DirectoryFacts facts = factsOf(directory_, saved_, found_, parent, whole, parameters_);
     facts.closed_mode = context_.originals.closedModeOf(directory_, found_.mode);
     return facts;
+  }
+
+  // And is no border. To an attempt that starts anew the root is not its own, so only the veil can tell.
+  bool wasMadeByEarlierWave(const TargetObject& parent) {
+    if (!context_.scope.wasPassed(task_.id) || becomesBorder(context_, saved_)) return false;
+    if (isOwn(parameters_.root.origin)) return true;
+    const bool is_border = directory_.liesApartFrom(parent) || becomesBorder(context_, found_) ||
+                           std::ranges::any_of(found_.xattrs, isUnlisted);
+    return parameters_.veil.id && !is_border &&
+           context_.staging.hasStandIn(treeInVeil(parameters_), *context_.scope.wayTo(task_.id));
   }
 
   // Nothing unless that pass has made this very directory, or reopened it.

@@ -19,6 +19,7 @@ struct Candidate {
   ObjectId holder;
   size_t differences = 0;
   uint32_t links = 0;
+  bool veiled = false;  // an earlier attempt's copy, which nobody has seen
   bool handed_over = false;
 };
 
@@ -34,14 +35,15 @@ std::optional<Candidate> lookAt(Context& context, FileWork work, const Attribute
   if (work.mode == FileWork::kAdopt && isClosed(context, saved) && !context.parameters.record.isRecent(found)) {
     throw TargetError{EACCES};
   }
-  return Candidate{std::move(work), holder->handle().id, differingFields(saved, found).size(), found.links};
+  const bool veiled = context.isVeiled(work.directory);
+  return Candidate{std::move(work), holder->handle().id, differingFields(saved, found).size(), found.links, veiled};
 }
 
 // Returns whether it is worth looking for a better one.
 bool keepBetter(std::optional<Candidate>& best, std::optional<Candidate> other) {
-  const auto rank = [](const Candidate& each) { return std::pair(each.differences, !each.handed_over); };
+  const auto rank = [](const Candidate& each) { return std::tuple(each.differences, each.veiled, !each.handed_over); };
   if (other && (!best || rank(*other) < rank(*best))) best = std::move(other);
-  return !best || best->differences > 0;
+  return !best || best->differences > 0 || best->veiled;
 }
 
 // The directory of the target that stands where the snapshot has `path`.
@@ -134,7 +136,8 @@ FileWork pickName(Context& context, const RowGroup& group, const Bytes& encoded)
   if (!has_others || (seems_whole && context.moment.wave == 0)) return best ? best->work : first;
   const auto [other, cut_short] = searchOtherNames(context, first, group, saved);
   // Of two that are as good, the one that is not this restore's to replace must be the one that stays.
-  const bool wins_ties = other && (other->handed_over || (other->differences == 0 && !seems_whole));
+  const bool wins_ties =
+      other && (other->handed_over || (best && best->veiled) || (other->differences == 0 && !seems_whole));
   const bool better = other && (!best || other->differences < best->differences + (wins_ties ? 1 : 0));
   if (better && (!best || other->holder != best->holder)) return other->work;
   FileWork picked = best ? best->work : first;
@@ -205,15 +208,32 @@ void linkGroup(Context& context, const RowGroup& group, Step& step) {
   if (untouched && !catchTrouble({}, [&] { made.seen.ctime = file->status().ctime; })) notePlaced(step, made);
 }
 
+// An earlier attempt may have picked this name for the contents. Its copy may be half written, and in sight it would
+// count as somebody's. It goes by way of the area, so that a late walker cannot remove the link in its place.
+void removeHiddenCopy(Context& context, OpenDirectory& directory, const FileWork& work, Step& step) {
+  if (!context.isVeiled(work.directory) || work.directory.origin == Origin::kNew) return;
+  attempt(context, step, work.place, [&] {
+    if (!directory.at(work.directory).object().lookUp(work.name())) return;
+    const Staging::Slot slot = directory.stage(work.name());
+    const int error = directory.object().move(work.name(), slot.directory(), slot.name(), TargetObject::IfTaken::kFail);
+    requireSuccess(error == ENOENT ? 0 : error);
+    slot.discard();
+  });
+}
+
 // That must not wait for the links: a walker that came late could replace the file once it had further names.
 void substituteInGroup(Context& context, RowGroup& group, Step& step) {
   const ObjectId id = keyId(group.rows.front().key);
-  if (group.continued || context.table(kMade).get(idKey(id))) return;
+  group.continued = group.continued || context.table(kMade).get(idKey(id));
   JoinCursor objects(context.snapshot.objects(), id);
   OpenDirectory directory(context, Area::kFiles);
-  for (size_t i = 0; i < group.rows.size() && !group.continued; ++i) {
-    step.erase(kLinks, group.rows[i].key);
-    FileWork work = workOf(context, group.rows[i]);
+  for (const Batch::Entry& row : group.rows) {
+    FileWork work = workOf(context, row);
+    if (group.continued) {
+      removeHiddenCopy(context, directory, work, step);
+      continue;
+    }
+    step.erase(kLinks, row.key);
     const std::optional<Bytes> encoded = joinRecord(objects, id, work.place, step);
     if (!encoded) continue;
     work.record = *encoded;

@@ -324,6 +324,11 @@ std::unique_ptr<TargetObject> Staging::openVeil(ByteView tree, ByteView way) {
   return veil;
 }
 
+bool Staging::hasStandIn(ByteView tree, ByteView way) {
+  std::unique_ptr<TargetObject> found = openVeil(tree);
+  return std::ranges::all_of(splitPath(way), [&](ByteView name) { return (found = found->lookUp(name)) != nullptr; });
+}
+
 void Staging::removeOtherAttempts(ByteView tree) {
   if (attempt_.empty()) return;
   const auto is_others = [&](ByteView name) { return !name.starts_with(attempt_) && !name.starts_with(kNotes); };
