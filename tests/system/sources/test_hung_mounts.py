@@ -152,12 +152,21 @@ def test_every_shard_of_three_lost_jobs_has_a_successor(repo, simfs_up):
     helpers = [repo.start("join", *ONE) for _ in range(3)]
 
     def owners():
-        return [shard["job"] for shard in repo("status", "--json").lines("shard")]
-    wait_until(lambda: len(set(owners()) - {"", None}) == 4, "work for all")
+        return {shard["shard"]: shard["job"] for shard in repo("status", "--json").lines("shard")}
+
+    def held_by_all():
+        held = {shard: job for shard, job in owners().items() if job}
+        return len(set(held.values())) == 4 and held
+    # A shard that has just been stolen, and that no job has had yet, waits for an idle one.
+    held = wait_until(held_by_all, "work for all")
     repo("limit", "--max-ops", 1)
     for helper in helpers:
         os.killpg(helper.process.pid, signal.SIGKILL)
-    wait_until(lambda: len(jobs := owners()) > 3 and all(jobs) and len(set(jobs)) == 1, "one job with all shards")
+
+    def have_one_job():
+        jobs = [job for shard, job in owners().items() if shard in held]
+        return len(jobs) > 1 and all(jobs) and len(set(jobs)) == 1
+    wait_until(have_one_job, "one job with all that they held")
 
 
 @pytest.mark.parametrize("place", [".", "..", "snapshots"])
