@@ -9,6 +9,7 @@ import pytest
 from event_clock import hurried
 from mounts import NOBODY, Local, needs_root
 from odd_sources import Quirky, held_at
+from restore.scenes import Remote
 from trees import write
 
 pytestmark = needs_root
@@ -239,3 +240,19 @@ def test_a_directory_that_a_marker_leaves_out_is_no_blind_place(site):
         site.night("--exclude-if-present", ".nobackup", code=0)
         write(site.tree / f"runs/{number}/.nobackup")
     assert site.forget() == []
+
+
+WAS_UNREAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: that name was unread before")
+
+
+@pytest.mark.parametrize("name", ["free", "saved", pytest.param("unread", marks=WAS_UNREAD)])
+def test_where_ids_go_by_path_an_unreadable_file_that_takes_another_name_keeps_a_copy(owned, repo, tmp_path, name):
+    site = Site(repo, owned(Remote, tmp_path / "disk", has_ctime=True).path)
+    write(site.tree / "project/saved", b"another")
+    write(site.tree / "project/unread", b"never read")
+    site.close("project/unread", 0o600)
+    before = site.night()
+    site.close("project/thesis", 0o600)
+    site.move("project/thesis", f"project/{name}")
+    site.night()
+    assert site.forget() == [before]
