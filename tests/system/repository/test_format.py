@@ -13,7 +13,8 @@ from programs import run
 
 FIXTURES = Path(__file__).parents[2] / "fixtures"
 FORMAT_1_RELEASES = ["release-0.1.0", "release-0.2.0"]
-FORMAT_2_RELEASES = ["release-0.3.0", "before-0.4.0", "release-0.4.0", "release-0.5.0", "release-0.6.0"]
+FORMAT_2_RELEASES = ["release-0.3.0", "before-0.4.0", "release-0.4.0", "release-0.5.0", "release-0.6.0",
+                     "release-0.7.0"]
 
 
 @pytest.fixture(params=["format-1", *FORMAT_1_RELEASES, *FORMAT_2_RELEASES])

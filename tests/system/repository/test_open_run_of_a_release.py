@@ -9,7 +9,7 @@ from programs import Sheaf
 from runs.test_joiners import ONE
 from trees import write
 
-pytestmark = pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+pytestmark = pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "0.7.0"])
 
 
 @pytest.fixture
