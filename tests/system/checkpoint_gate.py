@@ -13,8 +13,8 @@ LIBRARY = BIN / "checkpoint_gate.so"
 STATE, WANTED = struct.Struct("qq"), struct.Struct("qq64s")
 
 
-def states_of(pid: int) -> set[str]:
-    return set(run("ps", "-L", "-o", "state=", pid, code=None).stdout.split())
+def states_of(*pids: int) -> set[str]:
+    return set(run("ps", "-L", "-o", "state=", *pids, code=None).stdout.split())
 
 
 class HeldRun:
@@ -30,9 +30,9 @@ class HeldRun:
         self.committed = committed
         self.gate = repo.folder / f"gate-{len(repo.started)}"
         self.gate.write_bytes(STATE.pack(0, 0) + WANTED.pack(saved, committed, phase.encode()))
-        preloaded = f"{repo.env.get('LD_PRELOAD') or ''} {LIBRARY}".strip()
-        self.command = repo.start(*command, prefix=prefix,
-                                  env={"CHECKPOINT_GATE": str(self.gate), "LD_PRELOAD": preloaded})
+        # Last, since any other prefix may set a library of its own.
+        preload = ("sh", "-c", 'LD_PRELOAD="$LD_PRELOAD $0" exec "$@"', LIBRARY)
+        self.command = repo.start(*command, prefix=(*prefix, *preload), env={"CHECKPOINT_GATE": str(self.gate)})
         assert self._is_held(), f"it has ended before that checkpoint:\n{self.command.err.read_text()}"
 
     @property
@@ -43,7 +43,8 @@ class HeldRun:
     def _is_held(self) -> bool:
         def has_stopped_or_ended() -> bool:
             holder = STATE.unpack_from(self.gate.read_bytes())[0]
-            return bool(holder and "T" in states_of(holder)) or not self.command.running()
+            # Under a tracer, only that shows as stopped.
+            return bool(holder and "T" in states_of(holder, self.command.process.pid)) or not self.command.running()
         wait_until(has_stopped_or_ended, "the checkpoint", COMMAND_TIMEOUT_SECONDS)
         return self.command.running()
 

@@ -5,7 +5,8 @@ import signal
 
 import pytest
 
-from event_clock import hurried
+from checkpoint_gate import HeldRun
+from event_clock import hurried, on_clock
 from programs import simfs
 from simfs_tools import LONGEST_RESCAN_SECONDS, back_up_under_churn, servers
 
@@ -89,25 +90,24 @@ def test_rescans_under_churn_build_on_each_other(repo, simfs_up, options):
         rescan_under_churn(repo, fs)
 
 
+@on_clock
 def test_a_killed_walker_disturbs_no_other_process(repo, simfs_up):
     fs = simfs_up("--files", 30000, "--sizes", "tiny", *SLOW)
-    backup = repo.start("backup", fs, *FEW, *OFTEN)
-    backup.wait_for("checkpoint", lambda line: line["saved"] > 3000)
-    victim = backup.pids("walker")[0]
-    others = set(backup.pids()) - {victim}
+    backup = HeldRun(repo, "backup", fs, *FEW, *OFTEN, saved=3000)
+    victim = backup.command.pids("walker")[0]
+    others = set(backup.command.pids()) - {victim}
     os.kill(victim, signal.SIGKILL)
-    backup.wait_for("checkpoint", lambda line: line["saved"] > 12000)
-    assert others <= set(backup.pids())
-    assert backup.wait().summary["verdict"] == "complete"
+    assert backup.go_on_until(saved=12000)
+    assert others <= set(backup.command.pids())
+    assert backup.finish().summary["verdict"] == "complete"
     simfs("judge", fs, env=repo.env)
 
 
 def test_a_killed_run_is_incomplete_and_resumes(repo, simfs_up):
     fs = simfs_up("--files", 30000, "--sizes", "tiny", *SLOW)
-    backup = repo.start("backup", fs, *FEW, *OFTEN)
-    backup.wait_for("checkpoint", lambda line: line["saved"] > 10000)
+    backup = HeldRun(repo, "backup", fs, *FEW, *OFTEN, saved=10000)
     backup.kill()
-    saved = max(line["saved"] for line in backup.lines("checkpoint"))
+    saved = max([backup.saved, *(line["saved"] for line in backup.command.lines("checkpoint"))])
     assert "incomplete" in repo("status", code=None).stdout
     assert not repo("snapshots", "--json").lines("snapshot")
     assert "other options" in repo("backup", fs, "--exclude", "big", code=2).stderr
@@ -125,9 +125,7 @@ def test_a_change_log_is_kept_only_for_a_run_that_can_use_it(repo, simfs_up):
         return max(server.get("log_readers", 0) for server in servers(fs))
 
     def start_and_abort():
-        backup = repo.start("backup", fs, "--full", *FEW, *OFTEN)
-        backup.wait_for("checkpoint", lambda line: line["saved"] > 0)
-        backup.kill()
+        HeldRun(repo, "backup", fs, "--full", *FEW, *OFTEN, saved=1).kill()
         assert readers() == 1
         assert "is open" in repo("release", fs, code=1).stderr
         repo("abort")

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 
+from event_clock import hurried
 from programs import wait_until
 from nights.test_nights import until_published
 from trees import write
@@ -66,6 +67,7 @@ def test_the_metrics_tell_of_the_last_check(repo, tree):
     assert "sheaf_last_check_problems 0" in metrics and "sheaf_last_snapshot_added_bytes{" in metrics
 
 
+@hurried
 def test_what_is_pending_is_told_by_directory_and_owner(repo, tmp_path):
     root = tmp_path / "source"
     write(root / "quiet" / "file", b"x")

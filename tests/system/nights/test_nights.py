@@ -18,6 +18,7 @@ MIB = 1 << 20
 
 def night(repo, source, *options, rate="3M"):
     """One window. A machine that is too slow to close in time leaves the run open, and the next command closes it."""
+    assert "EVENT_CLOCK" in os.environ, "a test that gives a deadline takes the clock"
     result = repo("backup", source, *JOBS, "--json", "--stop-at", "6s", "--max-rate", rate, *options, code=None)
     assert result.code == {"complete": 0, "incomplete": 4}[result.summary["verdict"]], result.stderr
     return result.summary

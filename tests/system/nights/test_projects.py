@@ -1,14 +1,14 @@
 """Which projects are safe, and as of when, through the commands."""
 
-import itertools
+import contextlib
 import os
 import shutil
-import threading
 
 import pytest
 
 from event_clock import hurried
-from programs import wait_until
+from lockstep import Lockstep
+from programs import BIN, wait_until
 from trees import write
 
 SMALL = ("--jobs", 1, "--walkers", 2)
@@ -34,22 +34,19 @@ def site(tmp_path):
 
 
 def back_up_while_busy(repo, site):
-    done = threading.Event()
+    """One project changes before each call that the backup makes on its filesystem."""
+    def change(_):
+        for directory in (site / "p/busy").iterdir():
+            (directory / "job").mkdir()
+            (directory / "job").rmdir()
+        return 0
 
-    def churn():
-        for number in itertools.count():
-            for directory in (site / "p/busy").iterdir():
-                (directory / f"job{number}").mkdir()
-                (directory / f"job{number}").rmdir()
-            if done.is_set():
-                return
-    users = threading.Thread(target=churn)
-    users.start()
-    try:
-        return repo.backup(site, *SMALL, AS_ANY_USER, "--projects", "/p/*", "--max-ops", 100, code=3)
-    finally:
-        done.set()
-        users.join()
+    with contextlib.closing(Lockstep(site.with_name("s"))) as lockstep:
+        env = {"LD_PRELOAD": str(BIN / "lockstep.so"), "LOCKSTEP_SOCKET": str(lockstep.path),
+               "LOCKSTEP_DEVICE": str(site.stat().st_dev)}
+        backup = repo.start("backup", site, *SMALL, AS_ANY_USER, "--projects", "/p/*", "--max-ops", 100, env=env)
+        lockstep.serve(backup.process, change, lambda: 1)
+    return backup.wait(code=3).summary
 
 
 def test_a_quiet_project_is_proved_and_restored_exactly_beside_a_busy_one(repo, site, tmp_path):

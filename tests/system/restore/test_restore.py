@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from mounts import Local, needs_root
 from programs import simfs
 from sample_tree import MIB, ODD_NAME, assert_same, make_many, make_tree, paths_below
@@ -171,12 +172,10 @@ def test_another_filesystem_may_be_mounted_inside_the_target(repo, owned, tmp_pa
 
 
 def start_and_freeze(repo, out, *options):
-    """A restore that has committed some files, and has more to do. Without the cap it could end first."""
-    command = repo.start("restore", "latest", out, *options, "--jobs", 1, "--walkers", 1, "--max-ops", 10000,
-                         "--checkpoint-interval", 0.05)
-    saved = command.wait_for("checkpoint", lambda line: line["saved"] > 0)["saved"]
-    command.signal_all(signal.SIGSTOP)
-    return command, saved
+    """A restore that has committed some files. The cap leaves it more to do."""
+    held = HeldRun(repo, "restore", "latest", out, *options, "--jobs", 1, "--walkers", 1, "--max-ops", 10000,
+                   "--checkpoint-interval", 0.05, saved=1)
+    return held.command, held.saved
 
 
 def test_a_killed_restore_resumes_with_the_snapshot_that_it_began(repo, simfs_up):

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from mounts import AS_NOBODY, NOBODY, Local, needs_root
 from programs import Sheaf, run, wait_until
 from restore.test_restore_resuming import give_room
@@ -30,9 +31,7 @@ def test_what_was_rewritten_during_the_stop_is_kept_until_the_restore_has_ended(
     source, out = fill(tmp_path / "source", 400, 100_000), fill(tmp_path / "out", 400, 1)
     repo.backup(source)
     command = ("restore", "latest", out, "--overwrite", "if-changed", *JOBS)
-    restore = repo.start(*command, "--max-rate", "16M")
-    restore.wait_for("checkpoint", lambda line: line["saved"] > 0)
-    interrupt(restore)
+    HeldRun(repo, *command, "--max-rate", "16M", saved=1).interrupt()
     fill(out, 400, 2)
     written = {path: path.read_bytes() for path in out.glob("d/[0-9]*")}
     result = repo(*command, "--max-rate", 0, "--json", code=3)
@@ -94,9 +93,7 @@ def test_a_stop_in_the_last_look_brings_another(repo, tmp_path, ending):
         (source / name).mkdir(0o755)
     repo.backup(source)
     command = ("restore", "latest", out, "--overwrite", "if-changed", *scratch, *JOBS)
-    restore = repo.start(*command, "--max-ops", 5000)
-    restore.wait_for("checkpoint", lambda line: line["phase"] == "looking")
-    restore.kill()
+    HeldRun(repo, *command, "--max-ops", 5000, phase="looking").kill()
     repo("limit", *scratch, "--max-ops", 0)
     if ending == "no scratch":
         shutil.rmtree(scratch[1])

@@ -208,7 +208,8 @@ def test_new_work_is_kept_on_a_server_whose_clock_is_behind(repo, owned, simfs_u
     simfs("set", cluster, *(f"--server={server}" for server in servers), "--clock-skew", -600)
     mount = owned(lambda _: SimfsMount(tmp_path / "out/home", cluster)).path
     paths = [f"user{number}/thesis" for number in range(12)]
-    repo.backup(tree(tmp_path / "source/home", SAVED, *paths).parent, *ONE)
+    # The cap holds the restore at the one that is missing, even if it keeps all others as too young.
+    repo.backup(tree(tmp_path / "source/home", SAVED, *paths, "user0/missing").parent, *ONE)
     tree(mount, b"damaged", *paths)
     where = {"url": ("latest:home", cluster), "mount": ("latest:home", mount), "above": ("latest", mount.parent)}
     command = ("restore", *where[through], *OVER, "--no-layouts")

@@ -1,7 +1,9 @@
 """New work that leaves an overwriting restore few signs."""
 
+import itertools
 import os
 import shutil
+import signal
 
 import pytest
 
@@ -263,11 +265,23 @@ def test_a_kill_while_the_root_is_taken_from_its_owner_leaves_its_rights_to_be_r
 def test_a_kill_right_after_the_record_leaves_the_roots_rights_to_be_repaired(repo, home):
     """As in seed 1398 of the seeded users, the root gets a ctime just after the one that counts as the beginning."""
     home.chmod(0o700)
-    hold = ("strace", "-f", "-o", "/dev/null", "-e", "trace=mkdirat", "-e", "inject=mkdirat:delay_exit=500ms")
+    log = write(repo.folder / "trace")
+    hold = ("strace", "-f", "-o", log, "-e", "trace=mkdirat", "-e", "inject=mkdirat:signal=STOP")
     restore = repo.start("restore", "latest", home, *OVER, prefix=hold)
-    wait_until(lambda: list(home.glob(".sheaf-*")), "the staging directory")
+    stops = itertools.count(1)
+
+    def go_on_until(pattern):
+        while not list(home.glob(pattern)):
+            restore.signal_all(signal.SIGCONT)
+            await_stop()
+
+    def await_stop():
+        number = next(stops)
+        wait_until(lambda: log.read_text().count("--- SIGSTOP ") >= number, "the next directory")
+    await_stop()
+    go_on_until(".sheaf-*")
     os.utime(home)
-    wait_until(lambda: list(home.glob(".sheaf-*/*-record-*")), "the record")
+    go_on_until(".sheaf-*/*-record-*")
     restore.kill()
     repo("restore", "latest", home, *OVER)
     assert home.stat().st_mode & 0o777 == 0o755

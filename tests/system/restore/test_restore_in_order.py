@@ -2,10 +2,10 @@
 
 import os
 import shutil
-import signal
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from kernel import needs_strace
 from mounts import Local, needs_root
 from programs import run
@@ -35,14 +35,6 @@ def command(tmp_path, out):
     return ("restore", "latest", out, "--in-order", order, "--scratch", tmp_path / "scratch", *JOBS)
 
 
-def stop_after_the_first_path(repo, arguments):
-    """The cap makes the next path take seconds."""
-    restore = repo.start(*arguments, "--max-rate", "4M")
-    restore.wait_for("checkpoint", lambda line: line["saved"] > 51)
-    restore.signal_all(signal.SIGSTOP)
-    return restore
-
-
 def test_a_flipped_bit_loses_no_receipt(repo, source, tmp_path):
     result = repo(*command(tmp_path, tmp_path / "out"), "--json")
     flip(next(repo.path.glob("receipts/*/*")))
@@ -67,7 +59,7 @@ def test_paths_come_in_turn_each_with_a_receipt(repo, source, tmp_path):
 def test_what_users_do_to_a_finished_path_is_never_undone(repo, source, tmp_path, lose_the_scratch):
     out = tmp_path / "out"
     arguments = command(tmp_path, out)
-    stop_after_the_first_path(repo, arguments).kill()
+    HeldRun(repo, *arguments, "--max-rate", "4M", saved=2 * 51 + 1).kill()  # each path has two passes
     status = repo("status", "--scratch", tmp_path / "scratch", "--json").lines("turn")
     assert [line["state"] for line in status] == ["done", "under way", "waiting", "waiting"]
     assert_same(source / "projects/c", out / "projects/c")

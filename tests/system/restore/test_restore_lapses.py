@@ -1,6 +1,8 @@
 """How long an unfinished restore keeps its snapshot: as long as it holds it."""
 
+import os
 import shutil
+import signal
 
 import pytest
 
@@ -13,6 +15,13 @@ from trees import MIB, write
 
 needs_faketime = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
 WEEKS_LATER = ["env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", "+21d"]
+
+
+def stop_under_faketime(repo, *command):
+    """That passes no signal on to its child."""
+    restore = start_until(repo, "files", *command)
+    os.kill(int(run("pgrep", "--parent", restore.process.pid).stdout), signal.SIGINT)
+    restore.wait(code=4)
 
 
 @needs_root
@@ -72,7 +81,7 @@ def test_nor_is_one_after_a_large_restore_was_given_up_by_its_hold(repo, tmp_pat
     if forgotten:
         repo("forget", snapshot, "--force")
     if stops_again:
-        repo(*command, "--max-rate", 2, "--stop-at", "3s", code=4)
+        stop_under_faketime(repo, *command)
     assert "this " in repo(*command, "--max-rate", "1G", code=3).stderr
     assert (out / "file").read_bytes() == (SAVED + b"later" if forgotten else SAVED)
 
@@ -86,9 +95,9 @@ def test_an_abort_ends_the_doubt(repo, tmp_path):
     repo("hold", "--release", snapshot)
     repo.backup(write(file, SAVED + b"later").parent, *ONE)
     repo.prefix = WEEKS_LATER
-    repo(*command, "--max-rate", 2, "--stop-at", "3s", code=4)
+    stop_under_faketime(repo, *command)
     repo("abort", "--scratch", tmp_path / "scratch")
-    repo(*command, "--max-rate", 3, "--stop-at", "3s", code=4)
+    stop_under_faketime(repo, *command)
     repo(*command, "--max-rate", "1G")
     assert (out / "file").read_bytes() == SAVED + b"later"
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from kernel import KERNELS
 from mounts import Local, needs_root
 from programs import run, wait_until
@@ -25,10 +26,9 @@ def snapshot(repo, tmp_path):
     return repo.backup(tmp_path / "tree", *ONE)["snapshot"]
 
 
-def start_slowly(repo, *words, **options):
-    restore = repo.start("restore", *words, *ONE, "--max-ops", 50, **options)
-    restore.wait_for("progress", lambda line: line["phase"] == "files")
-    return restore
+def hold_among_files(repo, *words, **options):
+    return HeldRun(repo, "restore", *words, *ONE, "--max-ops", 50, "--checkpoint-interval", 0.2, phase="files",
+                   **options)
 
 
 def bind(owned, point):
@@ -42,9 +42,11 @@ def bind(owned, point):
 def test_a_restore_waits_for_a_lower_mount_that_its_own_machine_has_lost(repo, snapshot, owned, tmp_path):
     point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
     kept = bind(owned, point)
-    restore = start_slowly(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
+    held = hold_among_files(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
     run("umount", "--lazy", point)
     repo("limit", *place, "--max-ops", 0)
+    held.go_on()
+    restore = held.command
     wait_until(lambda: not restore.running() or "was a mount point" in restore.out.read_text(), "its warning")
     assert os.listdir(point) == []
     run("mount", "--bind", kept, point)
@@ -59,10 +61,10 @@ def test_a_restore_waits_for_a_lower_mount_that_its_own_machine_has_lost(repo, s
 def test_a_mount_that_gets_nothing_may_go(repo, snapshot, owned, tmp_path, name):
     point, place = tmp_path / "out" / name, ("--scratch", tmp_path / "scratch")
     bind(owned, point)
-    restore = start_slowly(repo, snapshot, tmp_path / "out", *place, "--path", "b")
+    restore = hold_among_files(repo, snapshot, tmp_path / "out", *place, "--path", "b")
     run("umount", "--lazy", point)
     repo("limit", *place, "--max-ops", 0)
-    assert restore.wait().summary["files"] == FILES
+    assert restore.finish().summary["files"] == FILES
 
 
 @pytest.mark.parametrize("script, reason", [("mount -o remount,bind,ro {}", "read-only here"),
@@ -80,14 +82,14 @@ def test_the_same_restore_on_another_disk_leaves_this_one_its_hold(repo, snapsho
     (tmp_path / "local").mkdir()
     words = (snapshot, tmp_path / "local/out", "--scratch", tmp_path / "local/scratch")
     own_disk = machine(f"mount -t tmpfs -o mode=755 none {tmp_path / 'local'}")
-    start_slowly(repo, *words, prefix=own_disk).signal_all(signal.SIGSTOP)
+    hold_among_files(repo, *words, prefix=own_disk)
     repo.start("restore", *words, *ONE, prefix=own_disk).wait()
     assert "held" in repo("forget", snapshot, code=1).stderr
 
 
 def test_a_restore_that_another_machine_finishes_leaves_no_hold(repo, snapshot, tmp_path):
     words = (snapshot, tmp_path / "out")
-    start_slowly(repo, *words).kill()
+    hold_among_files(repo, *words).kill()
     repo.start("restore", *words, *ONE, "--scratch", tmp_path / "other", prefix=machine("hostname other")).wait()
     assert list(repo.path.rglob("*.held")) == []
 
@@ -105,7 +107,7 @@ def test_a_resumed_restore_to_lustre_keeps_what_was_written_meanwhile(repo, owne
     repo.backup(tmp_path / "tree", *ONE)
     out = owned(Mock, repo).path / "out"
     words = ("latest", out, "--no-layouts")
-    start_slowly(repo, *words).kill()
+    hold_among_files(repo, *words).kill()
     file = write(out / directory / "0", b"a day of new work")
     assert repo("restore", *words, *ONE, "--max-ops", 0, "--json", code=3).summary["kept"] == 1
     assert file.read_text() == "a day of new work"
@@ -183,13 +185,11 @@ def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owne
     point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
     kept = bind(owned, point)
     try:
-        restore = start_slowly(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
-        restore.signal_all(signal.SIGSTOP)
+        restore = hold_among_files(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
         run("umount", "--lazy", point)
         run("mount", "--bind", kept, point)
-        restore.signal_all(signal.SIGCONT)
-        repo("limit", *place, "--max-ops", 0, code=None)
-        said = restore.wait().stderr
+        repo("limit", *place, "--max-ops", 0)
+        said = restore.finish().stderr
     finally:
         run("umount", "--lazy", point)
     assert "has been mounted anew" in said or "was a mount point" in said
@@ -201,14 +201,13 @@ def test_a_restore_in_order_finds_its_paths_in_a_target_that_was_mounted_anew(re
     kept = {point: bind(owned, point) for point in (out, out / "a")}
     (tmp_path / "order").write_text("a/projects")
     try:
-        restore = start_slowly(repo, snapshot, out, *place, "--overwrite", "always", "--in-order", tmp_path / "order")
-        restore.signal_all(signal.SIGSTOP)
+        restore = hold_among_files(repo, snapshot, out, *place, "--overwrite", "always", "--in-order",
+                                   tmp_path / "order")
         run("umount", "--lazy", out)
         for point, disk in kept.items():
             run("mount", "--bind", disk, point)
-        restore.signal_all(signal.SIGCONT)
-        repo("limit", *place, "--max-ops", 0, code=None)
-        assert restore.wait().summary["files"] == 2 * FILES
+        repo("limit", *place, "--max-ops", 0)
+        assert restore.finish().summary["files"] == 2 * FILES
     finally:
         run("umount", "--lazy", out)
 

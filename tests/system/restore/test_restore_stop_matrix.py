@@ -10,6 +10,7 @@ import shutil
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from mounts import Local, needs_root
 from programs import run
 from restore.test_restore_resuming import JOBS, give_room
@@ -150,9 +151,7 @@ def test_so_it_is_after_a_kill_in_any_phase(scene, seed):
     rule = chance.choice([None, "if-changed", "always"])
     phase = chance.choice(["directories", "files", "publishing", "links", "checking"])
     command = scene.command(rule, ordered=False)
-    restore = scene.repo.start(*command, "--checkpoint-interval", 0.02, "--max-ops", 200)
-    restore.wait_for("checkpoint", lambda line: line["phase"] == phase)
-    restore.kill()
+    HeldRun(scene.repo, *command, "--checkpoint-interval", 0.02, "--max-ops", 200, phase=phase).kill()
     scene.repo("limit", *scene.scratch, "--max-ops", 0)
     # Once one of its names is replaced, no ctime tells of this one.
     edited = scene.edit(directories=rule, skipped=["linked-secret"])

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from event_clock import hurried
 from format_fixture import inventory
 from programs import wait_until
@@ -62,21 +63,23 @@ def test_join_carries_on_with_the_descriptors_that_it_gets(repo, tree):
     assert [(line["verdict"], line["files"]) for line in repo.json("snapshots")] == [("complete", FILES)]
 
 
-def starve_walker(command):
+def starve_walker(held):
     """For a moment it can open nothing more."""
-    command.wait_for("checkpoint", lambda line: line["saved"] > 0)
+    command = held.command
     [walker] = command.pids("walker")
     limits = resource.prlimit(walker, resource.RLIMIT_NOFILE)
     resource.prlimit(walker, resource.RLIMIT_NOFILE, (3, limits[1]))
+    held.go_on()
     wait_until(lambda: "Too many open files" in command.err.read_text(), "its complaint")
     time.sleep(0.7)
     resource.prlimit(walker, resource.RLIMIT_NOFILE, limits)
 
 
 def test_a_lack_of_descriptors_is_never_a_files_fault(repo, tree, tmp_path):
-    backup = repo.start("backup", tree, "--jobs", 1, "--walkers", 1, "--max-ops", 300, "--checkpoint-interval", 0.1)
+    backup = HeldRun(repo, "backup", tree, "--jobs", 1, "--walkers", 1, "--max-ops", 300, "--checkpoint-interval", 0.1,
+                     saved=1)
     starve_walker(backup)
-    result = backup.wait()
+    result = backup.finish()
     assert "Too many open files" in result.stderr
     assert (result.summary["files"], result.summary["errors"]) == (FILES, 0)
     repo("restore", "latest", tmp_path / "out")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from event_clock import hurried
 from mounts import SimfsMount
 from programs import simfs, wait_until
 from sources.test_requests import operations
@@ -56,6 +57,7 @@ def test_a_dry_run_of_a_restore_keeps_to_its_cap_and_its_deadline(repo, simfs_up
     assert operations(cluster) > before + 500
 
 
+@hurried
 def test_the_summary_says_that_a_run_has_pushed_harder_for_its_deadline(repo, simfs_up):
     cluster = simfs_up(*SLOW, "--files", 1_000_000)
     assert "pushed harder" in repo("backup", cluster, *WALKERS, "--stop-at", "10s", code=4).stdout

@@ -8,7 +8,7 @@ from urllib.parse import unquote
 
 import pytest
 
-from event_clock import hurried
+from event_clock import hurried, on_clock
 from faulty_proxy import FaultyProxy
 from programs import Sheaf, simfs
 from trees import write
@@ -53,6 +53,7 @@ def proxied(owned, minio, tmp_path):
 
 
 # With several jobs a busy machine may cause a speculative copy or a new lead, whose requests need not be counted.
+@on_clock
 @pytest.mark.parametrize("jobs, least_share", [(1, 1), (3, 0.9)])
 def test_the_stages_of_a_backup_sum_to_what_the_store_was_asked(proxied, simfs_up, jobs, least_share):
     repo, proxy = proxied

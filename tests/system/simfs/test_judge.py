@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from event_clock import on_clock
 from programs import simfs
 from simfs_tools import LAYOUT, findings, judge, mounted
 
@@ -98,6 +99,7 @@ def test_the_parts_together_miss_each_lost_object_once(repo, simfs_up):
     assert sum(part.summary["findings"].get("lost", 0) for part in parts) == objects
 
 
+@on_clock
 def test_a_sample_is_restored_and_judged(repo, simfs_up):
     filesystem, target = simfs_up("--files", 20000, "--sizes", "tiny"), simfs_up("--preset", "empty")
     simfs("churn", filesystem, "--seconds", 0.5, "--rate", 2000)

@@ -3,11 +3,11 @@
 import json
 import os
 import signal
-import socket
 
 import pytest
 
 from programs import BIN, Background, simfs, wait_until
+from servers import free_port
 
 
 def walk(url, *options, code=0):
@@ -52,9 +52,11 @@ def test_skew_puts_most_entries_on_one_server(simfs_up):
 
 def test_changes_survive_killed_servers(simfs_up):
     cluster = simfs_up("--files", 500, "--sizes", "tiny")
-    churn = cluster.start_churn("--seconds", 2, "--rate", 300)
+    churn = cluster.start_churn("--seconds", 600, "--rate", 300)
     wait_until(lambda: stats(cluster)["mds1"]["journal_bytes"], "a change")
     simfs("restart", cluster.folder, "mds1", "oss0")
+    wait_until(lambda: stats(cluster)["mds1"]["operations"] > 300, "further changes")
+    churn.process.terminate()
     churn.wait()
     before = walk(cluster)
     assert stats(cluster)["mds1"]["journal_bytes"] > 0
@@ -79,10 +81,7 @@ def test_switches_take_hold_on_a_running_cluster(simfs_up):
 
 
 def test_servers_started_one_by_one_make_a_cluster(tmp_path, request):
-    with socket.socket() as a, socket.socket() as b, socket.socket() as c:
-        for holder in (a, b, c):
-            holder.bind(("127.0.0.1", 0))
-        first, second, data = (f"127.0.0.1:{holder.getsockname()[1]}" for holder in (a, b, c))
+    first, second, data = (f"127.0.0.1:{free_port()}" for _ in range(3))
     common = ["--mds", f"{first},{second}", "--oss", data, "--files", 200]
     for kind, index in (("mds", 0), ("mds", 1), ("oss", 0)):
         state = tmp_path / f"{kind}{index}"

@@ -2,12 +2,14 @@
 
 from collections import Counter
 
+from event_clock import on_clock
 from programs import simfs
 from simfs_tools import servers
 
 ONE_WALKER = ("--jobs", 1, "--walkers", 1)
 
 
+@on_clock
 def test_a_day_has_every_kind_of_change(simfs_up):
     summary = simfs("churn", simfs_up("--files", 20000), "--seconds", 2, "--rate", 2000).summary
     assert len(summary["kinds"]) == 18

@@ -2,6 +2,7 @@
 
 import pytest
 
+from event_clock import on_clock
 from programs import simfs
 
 
@@ -12,6 +13,7 @@ def test_contents_compress_as_they_should(contents, least, most, repo, simfs_up)
     assert least < summary["bytes_read"] / summary["bytes_stored"] < most
 
 
+@on_clock
 def test_users_take_their_share_and_wait_at_least_one_operation(simfs_up):
     filesystem = simfs_up("--files", 10, "--mds", 2, "--slots", 4, "--latency-us", 4000)
     summary = simfs("load", filesystem, "--load", 0.5, "--seconds", 1).summary

@@ -6,10 +6,11 @@ import shutil
 import pytest
 
 from ceph import Ceph
+from checkpoint_gate import HeldRun
 from churning import Churn
 from event_clock import on_clock
 from mounts import AS_NOBODY, LOCAL_KINDS, NOBODY, Local, Overlay, SimfsMount, needs_root
-from programs import BIN, PASSWORD, run, simfs
+from programs import BIN, PASSWORD, run, simfs, wait_until
 from trees import MIB, allocated, assert_identical, describe, make_plain_tree, make_rich_tree, settle, write
 
 LONG = bool(os.environ.get("SHEAF_LONG"))
@@ -154,13 +155,14 @@ def test_simfs_mount_keeps_layouts(repo, owned, simfs_up):
 def check_runs_under_churn(repo, churn, source, copy, runs):
     churn.start()
     for number in range(runs):
+        backup = HeldRun(repo, "backup", source, *FEW, *(["--full"] if number % 3 == 0 else []))
         before = churn.changes.value
-        result = repo("backup", source, *FEW, *(["--full"] if number % 3 == 0 else []), "--json", code=None)
+        wait_until(lambda: churn.changes.value > before, "a change during the backup")
+        result = backup.finish(code=None)
         summary = result.summary
         unproved = summary["proof"] == "relisting" and summary["unproved"]
         assert (summary["verdict"], result.code) == (("partial", 3) if unproved else ("complete", 0))
         assert summary["errors"] == 0
-        assert churn.changes.value > before
         shutil.rmtree(copy, ignore_errors=True)
         # A local directory takes no layouts, which makes the restore partial.
         assert repo("restore", "latest", copy, *FEW, code=None).code in (0, 3)

@@ -5,6 +5,7 @@ import json
 import re
 import time
 
+from event_clock import on_clock
 from kernel import needs_fanotify, needs_strace
 from mounts import Local, SimfsMount, needs_root
 from odd_sources import FEW
@@ -28,6 +29,7 @@ def calls_below(top, repo, *command):
     return collections.Counter(re.findall(rf"(?m)^\d+ +(\w+)\(.*<{top}", log.read_text("latin-1")))
 
 
+@on_clock  # or the mount's locks would lapse under load
 def test_operations_through_the_simfs_mount(repo, owned, simfs_up):
     cluster = simfs_up("--files", FILES, "--sizes", "tiny", "--mds", 2, "--oss", 2)
     mount = owned(SimfsMount, cluster).path
@@ -64,6 +66,7 @@ def test_system_calls_on_a_disk(repo, owned):
     assert counts[0].total() < 10.5 * FILES and counts[1].total() < 2 * FILES, counts
 
 
+@on_clock
 def test_operations_of_a_restore_through_the_simfs_mount(repo, owned, simfs_up):
     source, target = simfs_up("--files", FILES, "--sizes", "tiny"), simfs_up("--preset", "empty")
     repo.backup(source, *FEW)

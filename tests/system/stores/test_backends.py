@@ -9,7 +9,7 @@ import pytest
 
 from conftest import require
 from faulty_proxy import FaultyProxy, SilentServer
-from programs import BIN, Sheaf, run
+from programs import BIN, Sheaf, run, wait_until
 from servers import Etcd, Minio, SeaweedFs, free_port
 from trees import write
 
@@ -76,8 +76,12 @@ def test_store_gives_up_on_a_right_to_write_that_was_withdrawn(owned, minio):
 
 def test_store_asks_the_other_endpoints_before_it_calls_an_object_missing(owned, minio):
     unaware = owned(FaultyProxy, minio.address, lambda _, method: (404, "NoSuchKey") if method == "GET" else None)
-    contract("store", f"s3:http://{unaware.address},{minio.address}/sheaf", minio.env, "WritesIntoAFolder*")
-    assert next(unaware.numbers) > 100
+
+    def has_asked_it_often():
+        """Every round must pass. One in which that endpoint is slow for a moment rightly leaves it out."""
+        contract("store", f"s3:http://{unaware.address},{minio.address}/sheaf", minio.env, "WritesIntoAFolder*")
+        return len(unaware.requests) > 100
+    wait_until(has_asked_it_often, "requests to that endpoint")
 
 
 def test_store_names_a_wrong_secret(minio):
@@ -108,7 +112,7 @@ def test_store_sends_a_write_again_that_later_ones_have_overtaken(owned, minio):
     stuck = owned(FaultyProxy, minio.address, lambda *_: None)
     stuck.held = ["/slow/"]
     contract("store", f"s3:http://{stuck.address},{minio.address}/sheaf", minio.env, "EndsEveryWrite*")
-    assert stuck.ever_held > 0
+    assert stuck.ever_held
 
 
 def test_a_store_that_stands_still_gets_a_warning_from_jobs_and_walkers(owned, minio, tmp_path):

@@ -6,6 +6,7 @@ import struct
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from mounts import Local, needs_root
 from programs import Sheaf, run, simfs
 
@@ -54,12 +55,12 @@ def test_power_cuts_lose_nothing_that_was_acknowledged(owned, simfs_up, kind):
     repo = owned(Sheaf, disk.path / "repo")
     repo("init")
     source = simfs_up("--files", FILES, "--sizes", "tiny", "--latency-us", 4000, "--slots", 16)
-    backup = repo.start("backup", source, *FEW, "--checkpoint-interval", 0.1)
-    backup.wait_for("checkpoint", lambda line: line["saved"] > FILES / 4)
+    backup = HeldRun(repo, "backup", source, *FEW, "--checkpoint-interval", 0.1, saved=FILES // 4)
     cut_power(disk)
     backup.kill()
     power_up(disk)
-    assert repo.json("status", code=None)[0]["saved"] >= max(line["saved"] for line in backup.lines("checkpoint"))
+    acknowledged = max([backup.saved, *(line["saved"] for line in backup.command.lines("checkpoint"))])
+    assert repo.json("status", code=None)[0]["saved"] >= acknowledged
 
     assert repo.backup(source, *FEW)["verdict"] == "complete"
     cut_power(disk)

@@ -1,6 +1,5 @@
 """An S3 store whose listings lack objects that it holds, as MinIO's can after a restart."""
 
-import threading
 import time
 from pathlib import Path
 
@@ -28,8 +27,15 @@ def site(owned, minio, tmp_path):
 
 
 def hide_for_a_while(proxy, *parts):
+    """The time is looked at with each request, since a timer could be late."""
+    def catch_up(method, path):
+        if time.monotonic() > until:
+            proxy.hidden.clear()
+            proxy.spoil_path = lambda *_: None
+
+    until = time.monotonic() + LAG_SECONDS * 0.75
+    proxy.spoil_path = catch_up
     proxy.hidden = list(parts)
-    threading.Timer(LAG_SECONDS * 0.75, proxy.hidden.clear).start()
 
 
 def test_the_ledger_and_the_other_endpoints_make_up_for_a_short_listing(site, minio, tmp_path):

@@ -96,4 +96,4 @@ def test_a_key_that_stays_locked_does_not_hold_a_run_up(owned, minio, tmp_path, 
 
     proxy.before_write = lock_one
     assert repo.backup(tmp_path / "tree", "--jobs", 1, "--walkers", 1)["verdict"] == "complete"
-    assert proxy.ever_held > 0 and repo("dump", "latest", "file").out == contents
+    assert proxy.ever_held and repo("dump", "latest", "file").out == contents

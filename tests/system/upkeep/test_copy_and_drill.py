@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from mounts import Local, needs_root
 from programs import Sheaf, run, wait_until
 from trees import assert_identical, flip, make_plain_tree, write
@@ -92,9 +93,7 @@ def test_a_killed_copy_to_s3_resumes(owned, repo, minio, tree, tmp_path):
     repo.env.update(minio.env)
     repo("-r", minio.location(), "init", "--ledger", tmp_path / "ledger")
     to = ("copy", "--to", minio.location(), *SMALL)
-    first = repo.start(*to, "--checkpoint-interval", 0.01)
-    first.wait_for("checkpoint", lambda line: line["phase"] == "catalogs")
-    first.kill()
+    HeldRun(repo, *to, "--checkpoint-interval", 0.01, phase="catalogs").kill()
     copy = owned(Sheaf, minio.location(), minio.env)
     assert not ids(copy) and "being copied" in repo("hold").stdout
     assert "a copy into this repository is open" in copy("prune", code=3).stderr

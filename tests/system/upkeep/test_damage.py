@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from mounts import AS_NOBODY, NOBODY
 from programs import BIN, run
 from trees import flip
@@ -23,10 +24,8 @@ def test_check_names_a_flipped_bit_in_every_kind_of_record(repo, simfs_up):
     source = simfs_up("--mds", 1, "--oss", 1, "--files", 1500, "--sizes", "tiny")
     repo.backup(source)
     repo("check", "--instalments", 2)
-    backup = repo.start("backup", source, "--full", "--jobs", 1, "--walkers", 1, "--max-ops", 1000,
-                        "--checkpoint-interval", 0.1)
-    backup.wait_for("checkpoint", lambda line: line["phase"] == "walk")
-    backup.kill()
+    HeldRun(repo, "backup", source, "--full", "--jobs", 1, "--walkers", 1, "--max-ops", 1000,
+            "--checkpoint-interval", 0.1, phase="walk").kill()
     assert repo.json("check")[0]["verdict"] == "sound"
 
     [ledger] = (repo.path / "ledger").iterdir()

@@ -102,15 +102,14 @@ def test_the_trail_of_an_earlier_erasure_takes_nothing_that_was_saved_anew_from_
 
 def test_a_receipt_that_is_listed_late_is_waited_for(bucket, home):
     def catch_up(method, path):
-        if "the erasure's receipt" in erasure.err.read_text():
+        if "the erasure's receipt" in "".join(each.err.read_text() for each in bucket.started):
             bucket.proxy.hidden.clear()
 
     back_up(bucket, home)
     bucket.env["SHEAF_S3_LISTING_LAG"] = "2"
     bucket.proxy.hidden.append("-finished-")
-    erasure = bucket.start(*EVERYWHERE)
     bucket.proxy.spoil_path = catch_up
-    assert "stopped" not in erasure.wait(0).stdout
+    assert "stopped" not in bucket.start(*EVERYWHERE).wait(0).stdout
 
 
 def stop_at_second_edition(bucket, *command):

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from mounts import Local, needs_root
 from programs import Sheaf, run
 from runs.test_joiners import ONE
@@ -41,7 +42,7 @@ def test_a_check_that_has_ended_in_memory_is_not_resumed(owned, repo, tmp_path):
     check = ("check", "--read-data", "--scratch", disk / "scratch", *ONE)
 
     def stopped_run():
-        repo(*check, "--stop-at", "0s", code=4)
+        HeldRun(repo, *check).kill()
         return repo("status", "--scratch", disk / "scratch", "--json", code=None).lines("status")[0]["run"]
     repo.backup(write(tmp_path / "tree/file", b"contents").parent, *ONE)
     first = stopped_run()

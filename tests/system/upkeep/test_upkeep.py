@@ -3,11 +3,11 @@
 import os
 import random
 import shutil
-import signal
 
 import pytest
 
-from programs import run, wait_until
+from checkpoint_gate import HeldRun
+from programs import run
 from trees import flip
 
 JOBS = ("--jobs", 2, "--walkers", 2)
@@ -254,8 +254,10 @@ def half_dead(tree):
 
 
 def kill_prune_midway(repo):
-    prune = repo.start("prune", "--jobs", 1, "--walkers", 1)
-    wait_until(lambda: list(repo.path.glob("packs/ffffffff*/*")) or not prune.running(), "a joined bundle")
+    """It has written a joined bundle, which no checkpoint names yet."""
+    prune = HeldRun(repo, "prune", "--jobs", 1, "--walkers", 1, phase="compact", committed=False)
+    while not list(repo.path.glob("packs/ffffffff*/*")):
+        assert prune.go_on_until()
     prune.kill()
 
 
@@ -293,23 +295,21 @@ def test_prune_leaves_a_paused_backup_alone_and_sweeps_an_aborted_one(repo, tree
     def pause_a_backup():
         tree.write(names(1000, 1400), 100000)
         before = set(objects(repo, "packs"))
-        backup = repo.start("backup", tree.path, "--max-rate", "10M")
-        wait_until(lambda: set(objects(repo, "packs")) - before, "a new pack")
-        backup.signal_all(signal.SIGSTOP)
-        return backup, set(objects(repo, "packs")) - before
+        backup = HeldRun(repo, "backup", tree.path, "--max-rate", "10M", saved=1, committed=False)
+        while not (packs := set(objects(repo, "packs")) - before):
+            assert backup.go_on_until()
+        return backup, packs
 
     backup, packs = pause_a_backup()
     assert repo("prune", "--json").summary["packs_rewritten"] > 0
     assert packs <= set(objects(repo, "packs"))
-    backup.signal_all(signal.SIGCONT)
-    tree.saved[backup.wait().summary["snapshot"]] = dict(tree.files)
+    tree.saved[backup.finish().summary["snapshot"]] = dict(tree.files)
 
     backup, packs = pause_a_backup()
     repo("abort")
     repo("prune")
     assert not packs & set(objects(repo, "packs"))
-    backup.signal_all(signal.SIGCONT)
-    backup.wait(code=1)
+    backup.finish(code=1)
     assert len(tree.listed()) == 2
     tree.verify()
 
