@@ -7,14 +7,19 @@ import struct
 from pathlib import Path
 from typing import Sequence
 
-from programs import BIN, COMMAND_TIMEOUT_SECONDS, Result, Sheaf, run, wait_until
+from programs import BIN, COMMAND_TIMEOUT_SECONDS, Result, Sheaf, wait_until
 
 LIBRARY = BIN / "checkpoint_gate.so"
 STATE, WANTED = struct.Struct("qq"), struct.Struct("qq64s")
 
 
 def states_of(*pids: int) -> set[str]:
-    return set(run("ps", "-L", "-o", "state=", *pids, code=None).stdout.split())
+    """Of all their threads. Empty if one has just ended."""
+    try:
+        return {stat.read_text().rpartition(") ")[2][0]
+                for pid in pids for stat in Path(f"/proc/{pid}/task").glob("*/stat")}
+    except OSError:
+        return set()
 
 
 class HeldRun:
