@@ -447,6 +447,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Commands and monitoring
 
+- [An open run of 0.7.0 was misread](commands/an-open-run-of-0.7.0-was-misread.md)
 - [A typed `--name` fired a critical alert for ever](commands/a-false-alert-for-a-typed-name.md)
 - [The configuration did not mean what the command line means](commands/a-file-means-the-command-line.md)
 - [A published backup had the wrong exit code](commands/a-published-backup-had-the-wrong-exit-code.md)
