@@ -36,7 +36,10 @@ The gate counts the files of all jobs' commits in a shared mapping, so `saved=N`
 | Form | Now |
 |---|---|
 | Churn for some seconds must make a number of changes; a count depends on timers | The test's clock. `night()` refuses to run without it. |
-| An endpoint that is slow for a moment is rightly left out, so the fault is never met | The scene is played until it has been met. Every round must pass. |
+| An endpoint that is slow for a moment is rightly left out, so the fault is never met | The test's clock too. We first played the scene until the fault had been met, but the second reader showed that a store which drops the endpoint after three requests would then pass. |
+| Faults go by the request's number, and one meets a completion | The fault waits for the next request, and each must have been planted. |
 | A timer of the test ends a listing's lag | The proxy looks at the time with each request. |
 | `ever_held += ...` could write 0 over another thread's 1 | It is only ever set. An event would be true in any `assert` that forgot to ask it. |
 | A port was free for a moment | `free_port()`, for every proxy too |
+
+**The second reading.** Someone who had written none of it compared each changed test with the old one. Besides the repeated scenes, the power cut no longer let the run meet its dead disk, and the storms had lost their one certain crash of all machines. Both are back. Two tests now stop their run by a kill or a signal where they gave `--stop-at`; what they assert is the same.

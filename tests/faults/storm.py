@@ -22,7 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Callable
 
-from programs import BIN, Line, run
+from programs import BIN, Line, run, wait_until
 from storm_check import KEPT, judge
 from storm_files import CLASS, seconds
 from storm_site import Site
@@ -226,6 +226,14 @@ class Storm:
                 this.roll_back(self.newest[name])
             this.clear()
 
+    def crash_in_a_rescan(self) -> None:
+        """All machines at once, which the drawn faults seldom do. The same command must finish it."""
+        with ThreadPoolExecutor(1) as thread:
+            thread.submit(self.night, "sim", "--rescan", "--max-ops", 30)
+            wait_until(lambda: self.site.commands_for("backup", "sim"), "the backup")[0].wait_for("checkpoint")
+            self.site.crash(self.site.hosts.jobs)
+        self.night("sim", "--rescan", *UNCAPPED)
+
     def lock(self) -> None:
         asked = self.site.ask("lock", "--for", "1h", "--inventories", self.site.work / "inventories", host="job2")
         if any("inventory" in line for line in lines(asked, "summary")):
@@ -306,6 +314,7 @@ class Storm:
                 (0 for _ in range(4) if self.night(name, *UNCAPPED)["code"] == 0), 1))
         self.night_in_an_outage(self.chance)
         self.upkeep()
+        self.crash_in_a_rescan()
         self.pull()
         for repo in site.places:
             site.ask("check", "--read-data", "--skip-offline", repo=repo)

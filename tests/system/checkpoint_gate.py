@@ -23,7 +23,7 @@ def states_of(*pids: int) -> set[str]:
 
 
 class HeldRun:
-    """Starts a command, and returns once all of its processes stand still at a checkpoint.
+    """Starts a command, and returns once all of its processes have been stopped at a checkpoint.
 
     That is the first one in `phase` with which they have saved so many files. It has just been committed, or with
     `committed=False` its objects are durable and it is about to be. `prefix` is a command to run it under.

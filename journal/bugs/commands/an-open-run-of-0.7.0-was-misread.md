@@ -8,4 +8,4 @@
 
 **Mend.** Every kind of run has a new revision. An open run of 0.7.0 is refused by name, with the two ways on, as those of earlier releases are. Resuming it would have needed the old meaning of every record.
 
-**Test.** `test_open_run_of_a_release.py` has an open backup that 0.7.0 itself wrote. Both of its scenes fail on the code before.
+**Test.** `test_open_run_of_a_release.py` has an open backup that 0.7.0 itself wrote. Two of its three scenes fail on the code before; `abort` always worked.

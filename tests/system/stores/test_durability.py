@@ -8,7 +8,7 @@ import pytest
 
 from checkpoint_gate import HeldRun
 from mounts import Local, needs_root
-from programs import Sheaf, run, simfs
+from programs import Sheaf, run, simfs, wait_until
 
 FEW = ["--jobs", 2, "--walkers", 2]
 FILES = 20000
@@ -57,6 +57,8 @@ def test_power_cuts_lose_nothing_that_was_acknowledged(owned, simfs_up, kind):
     source = simfs_up("--files", FILES, "--sizes", "tiny", "--latency-us", 4000, "--slots", 16)
     backup = HeldRun(repo, "backup", source, *FEW, "--checkpoint-interval", 0.1, saved=FILES // 4)
     cut_power(disk)
+    backup.go_on()
+    wait_until(lambda: backup.command.err.read_text() or not backup.command.running(), "its complaint")
     backup.kill()
     power_up(disk)
     acknowledged = max([backup.saved, *(line["saved"] for line in backup.command.lines("checkpoint"))])

@@ -10,8 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from event_clock import on_clock
 from faulty_proxy import ScriptedServer, SilentServer
-from programs import BIN, PASSWORD, Sheaf, run, wait_until
+from programs import BIN, PASSWORD, Sheaf, run
 from servers import Etcd
 from stores.test_backends import contract, etcdctl
 from trees import write
@@ -76,15 +77,12 @@ def test_a_narrow_user_compacts_only_an_etcd_that_is_not_shared(etcd, key):
     assert any(is_compacted_at(1024 * number) for number in rounds) == key.startswith("sheaf/")
 
 
+@on_clock
 @pytest.mark.parametrize("status, message", [(400, "etcdserver: rpc not supported for learner"), (499, "canceled")])
 def test_an_endpoint_that_cannot_serve_is_passed_over(owned, etcd, status, message):
     unable = owned(ScriptedServer, lambda *_: (status, f'{{"message":"{message}"}}'))
-
-    def has_met_it():
-        """Every round must pass. One in which that endpoint is slow for a moment rightly leaves it out."""
-        contract("ledger", f"{etcd.location},{unable.address}", {}, "HasOneWinner*")
-        return "/v3/kv/txn" in unable.paths or "/v3/kv/range" in unable.paths
-    wait_until(has_met_it, "a request to that endpoint")
+    contract("ledger", f"{etcd.location},{unable.address}", {}, "HasOneWinner*")
+    assert "/v3/kv/txn" in unable.paths or "/v3/kv/range" in unable.paths
 
 
 @pytest.mark.parametrize("status, body, words", [
