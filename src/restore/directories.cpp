@@ -90,11 +90,26 @@ void discardHiddenCopy(Context& context, const Place& place) {
   context.staging.discardVeiled(*context.openVeilFor(place.parent), place.name, [](TargetObject& /*tree*/) {});
 }
 
+// Some filesystems have such a directory without listing it, and make a snapshot of each new directory in it.
+bool mayBeFilesystemsOwn(ByteView name) {
+  constexpr ByteView kNames[] = {".snap", ".snaps", ".snapshot", ".snapshots", ".zfs", ".lustre", ".meta"};
+  return std::ranges::count(kNames, name) > 0;
+}
+
+bool lists(TargetObject& directory, ByteView name) {
+  bool is_listed = false;
+  directory.list([&](ByteView each) {
+    is_listed = each == name;
+    return !is_listed;
+  });
+  return is_listed;
+}
+
 // Where to make it: in its parent, or in the veil if it is the top of a new tree.
 TargetDirectory homeOf(Context& context, const DirectoryTask& task) {
   TargetDirectory home = task.target;
   if (!home.veils_below || context.scope.wayTo(task.id) != nullptr) return home;
-  if (home.origin != Origin::kNew &&
+  if ((home.origin != Origin::kNew || mayBeFilesystemsOwn(task.place.name)) &&
       openObject(context.target, home.handle, FileType::kDirectory)->lookUp(task.place.name)) {
     discardHiddenCopy(context, task.place);
     return home;
@@ -135,6 +150,10 @@ std::optional<Entered> makeOrEnter(Context& context, const DirectoryTask& task, 
     }
     if (!directory) directory = parent.object().lookUp(name);
     if (!directory) continue;
+    if (mayBeFilesystemsOwn(name) && !lists(parent.object(), name)) {
+      remark(step, {RestoreRemark::kFailed, task.place, "the target keeps that name for itself"});
+      return std::nullopt;
+    }
     const LastLook seen = directory->look();
     const Attributes& found = seen.status;
     // One of the two would get the other's rights.

@@ -40,6 +40,7 @@ std::optional<Placement::Occupant> Placement::examine(std::unique_ptr<TargetObje
                                                       std::optional<Match> compared) {
   if (!object) return std::nullopt;
   Occupant occupant{.found = object->attributes()};
+  if (putProjectBack(*object, occupant.found.project)) occupant.found = object->attributes();
   occupant.object = std::move(object);
   const std::optional<PlacedName> earlier = fromEarlierPass();
   // What this restore has made whole and closed even to its owner, it cannot read back. In the veil a name does not

@@ -105,6 +105,9 @@ class Placement {
   int addName(TargetObject& file, absl::FunctionRef<int()> move);
   int moveOver(TargetObject& file, TargetObject& staging, const Bytes& temporary, const Sighting& judged);
   int acrossProjects(TargetObject& file, TargetObject& directory, absl::FunctionRef<int()> call);
+  Bytes noteOnProject(const TargetObject& file, uint32_t project) const;
+  // True if a run that was killed in acrossProjects() had left it with the project `found`.
+  bool putProjectBack(TargetObject& file, uint32_t found);
   RestoredFile describe(const TargetObject& file, const ReadBack& read_back) const;
   void count(const RestoredFile& file);
 

@@ -72,12 +72,25 @@ bool isRemarkedAsLacking(TableReader& remarks, const Place& place) {
 
 void failAsFull() { fail(Fault::kNoSpace, "the target is full"); }
 
+namespace {
+
+// The trouble of this machine or of a server is not a file's.
+void failIfOutage(int error) {
+  const bool is_cut_off = error == ESHUTDOWN || error == ECONNABORTED;
+  if (!is_cut_off && error != ENOTCONN && error != ETIMEDOUT && error != EHOSTDOWN) return;
+  fail(is_cut_off ? Fault::kAway : Fault::kUnavailable, "the target is out of reach: {}",
+       std::generic_category().message(error));
+}
+
+}  // namespace
+
 std::optional<RestoreRemark> catchTrouble(const Place& place, absl::FunctionRef<void()> work) {
   try {
     work();
     return std::nullopt;
   } catch (const TargetError& failure) {
     if (failure.error == ENOSPC) failAsFull();
+    failIfOutage(failure.error);
     if (failure.error == kDirectoryFull)
       return RestoreRemark{RestoreRemark::kFailed, place, "its directory takes no more names"};
     return RestoreRemark{.kind = RestoreRemark::kFailed,
@@ -115,6 +128,7 @@ void insist(const RestoreParameters& parameters, std::string_view verb, const st
   try {
     call();
   } catch (const TargetError& failure) {
+    failIfOutage(failure.error);
     failSystem(fmt::format("cannot {} the target {}", verb, parameters.target.location), failure.error);
   }
 }

@@ -95,6 +95,7 @@ class MemoryTarget final : public Target {
   std::function<void(ObjectId)> after_read = [](ObjectId) {};
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
   std::function<bool()> may_take_room = [] { return true; };      // whether a quota lets one more file have data
+  Bytes unlisted_name;
   bool folds_case = false;
   int write_error = 0;
   int link_error = 0;
@@ -177,7 +178,7 @@ class MemoryTarget final : public Target {
 
     void list(const std::function<bool(ByteView)>& visit) override {
       for (const auto& [name, id] : reach().children) {
-        if (!visit(name)) return;
+        if (name != target_.unlisted_name && !visit(name)) return;
       }
     }
 

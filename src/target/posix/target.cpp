@@ -31,9 +31,10 @@ Node makeMissing(FollowedPath way, const TargetOptions& options, const Attribute
   return std::move(way.reached);
 }
 
+// Its owner may not be allowed to enter it, once it has its saved mode.
 Node openRoot(const TargetOptions& options, const std::optional<Attributes>& if_missing, const Traits* traits) {
   FollowedPath way = followPath(options.location);
-  if (way.missing.empty()) return checked(way.reached.open(".", O_PATH | O_DIRECTORY));
+  if (way.missing.empty()) return checked(way.reached.reopen(O_PATH | O_DIRECTORY));
   if (!if_missing) fail(Fault::kNotFound, "the target {} does not exist", options.location);
   return makeMissing(std::move(way), options, *if_missing, traits);
 }
@@ -53,7 +54,7 @@ class PosixTarget final : public Target {
   PosixTarget(const TargetOptions& options, Node root, const Traits* traits)
       : root_(std::move(root)),
         mounts_(options, root_, traits),
-        handle_(makeObject(mounts_, checked(root_.openBeneath("", O_PATH)), "")->handle()) {
+        handle_(makeObject(mounts_, checked(root_.reopen(O_PATH)), "")->handle()) {
     const TargetMounts::Mounted& mounted = mounts_.of(root_, root_.status());
     const Traits& own = mounted.volume.traits();
     veils_ = keepsIds(own);

@@ -1,0 +1,57 @@
+"""What a restore has done to its own target does not keep it from ending well."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from kernel import needs_strace
+from mounts import Local, needs_root
+from programs import run, wait_until
+from restore.scenes import ONE
+from restore.test_restore_close_writes import held
+from restore.test_restore_endings import back_up_as_nobody, plain  # noqa: F401 (a fixture)
+from trees import write
+
+pytestmark = needs_root
+
+
+def test_a_user_restores_a_directory_that_she_may_not_enter(plain, open_folder):  # noqa: F811
+    data = write(open_folder / "tree/data/file", b"saved").parent
+    back_up_as_nobody(plain, data.parent)
+    data.chmod(0o644)
+    plain.prefix, as_nobody = (), plain.prefix
+    plain.backup(data.parent, *ONE)
+    run("chown", "-R", "--reference", data, open_folder)
+    plain.prefix = as_nobody
+    # A cap gives it checkpoints, and so jobs.
+    plain("restore", "latest:/data", open_folder / "back", *ONE, "--max-ops", 100000)
+    assert (os.stat(open_folder / "back").st_mode & 0o777, (open_folder / "back/file").read_text()) == (0o644, "saved")
+
+
+@needs_strace
+def test_a_file_that_a_kill_has_left_in_its_directorys_project_gets_its_own(repo, owned):
+    top = owned(Local, "xfs").path / "top"
+    file = write(top / "lab/file", b"saved")
+    run("chattr", "-p", 9, "+P", file.parent)
+    repo.backup(top, *ONE)
+    command = ("restore", "latest", top, "--overwrite", "if-changed")
+
+    def project():
+        return int(run("lsattr", "-p", file).stdout.split()[0])
+    # It stands still after each link. If the kill comes too late all the same, the next try waits longer.
+    for seconds in (1, 5, 25):
+        file.unlink()
+        restore = held(repo, repo.folder / "trace", "linkat", f"delay_exit={seconds}s", *command)
+        wait_until(file.exists, "its name", 120)
+        for pid in set(restore.pids()) - {restore.process.pid}:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        restore.kill()
+        left_in = project()
+        repo(*command)
+        assert project() == 0
+        if left_in == 9:
+            return
+    pytest.fail("no kill came between the file's name and its project")
