@@ -295,6 +295,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [On bindfs a stopped restore took its own directory for a user's](restores/a-mkdir-without-the-sticky-bit.md)
 - [A restore exited with 0 over wrong bytes, after a power cut of the target's server](restores/a-power-cut-of-the-targets-server.md)
 - [The veil had weakened a promise, and a shorter manual had weakened more](restores/the-veil-and-a-weaker-promise.md)
+- [A restore blamed files for its machine, entered `.snap`, and tripped over its own work](restores/trouble-that-was-not-a-files.md)
 - [A repair took forged contents for small files](restores/a-repair-took-forged-small-files.md)
 - [A restore into a bind mount undid what an open restore would have kept](restores/a-restore-behind-a-bind-mount.md)
 - [A restore overwrote what users had moved aside or into place](restores/a-restore-followed-what-users-moved.md)
@@ -448,6 +449,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 ## Commands and monitoring
 
 - [An open run of 0.7.0 was misread](commands/an-open-run-of-0.7.0-was-misread.md)
+- [Alarms did not ring, and one rang for ever](commands/alarms-that-did-not-ring.md)
+- [Counts and sentences that were false](commands/counts-and-sentences-that-were-false.md)
 - [A typed `--name` fired a critical alert for ever](commands/a-false-alert-for-a-typed-name.md)
 - [The configuration did not mean what the command line means](commands/a-file-means-the-command-line.md)
 - [A published backup had the wrong exit code](commands/a-published-backup-had-the-wrong-exit-code.md)

@@ -5,8 +5,9 @@ groups:
       # A night counts here if it is only unproved, or has files out of reach. Those have alerts of their own.
       - alert: SheafNoCompleteSnapshot
         expr: >
-          time() - sheaf_last_error_free_snapshot_timestamp_seconds > 36 * 3600
-          or (sheaf_snapshots unless sheaf_last_error_free_snapshot_timestamp_seconds)
+          (time() - sheaf_last_error_free_snapshot_timestamp_seconds > 36 * 3600
+          or (sheaf_snapshots unless sheaf_last_error_free_snapshot_timestamp_seconds))
+          unless sheaf_source_unscheduled
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.source }} has had no finished snapshot without errors for 36 hours"}
       # Where the nights have stopped altogether, the alert above is enough.
@@ -14,8 +15,16 @@ groups:
         expr: >
           time() - sheaf_project_saved_timestamp_seconds > 36 * 3600
           unless ignoring(project) time() - sheaf_last_snapshot_timestamp_seconds > 36 * 3600
+          unless ignoring(project) sheaf_source_unscheduled
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.project }} of {{ $labels.source }} has not been saved for 36 hours: see sheaf projects"}
+      # What is out of reach has an alert of its own.
+      - alert: SheafProjectIncomplete
+        expr: >
+          sheaf_projects{state=~"in_part|unsaved"} > 0
+          unless ignoring(state) (sheaf_source_unscheduled or sheaf_last_snapshot_out_of_reach > 0)
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} projects of {{ $labels.source }} are not saved whole: see sheaf projects"}
       - alert: SheafProjectVanished
         expr: sheaf_projects_vanished > 0
         labels: {severity: warning}
@@ -92,11 +101,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} files of {{ $labels.source }} failed the last restore drill"}
       - alert: SheafNoRecentDrill
-        expr: time() - sheaf_last_drill_timestamp_seconds > 15 * 86400
+        expr: time() - sheaf_last_drill_timestamp_seconds > 15 * 86400 unless sheaf_source_unscheduled
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.source }} has had no restore drill for 15 days"}
       - alert: SheafNeverDrilled
-        expr: sheaf_snapshots > 0 unless sheaf_last_drill_timestamp_seconds
+        expr: sheaf_snapshots > 0 unless sheaf_last_drill_timestamp_seconds unless sheaf_source_unscheduled
         for: 15d
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.source }} has never had a restore drill"}
@@ -105,7 +114,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.source }} has lost over half of its files"}
       - alert: SheafPendingTooLong
-        expr: sheaf_pending_age_seconds > 3 * 86400
+        expr: sheaf_pending_age_seconds > 3 * 86400 unless sheaf_source_unscheduled
         labels: {severity: warning}
         annotations: {summary: "Some files of {{ $labels.source }} have waited three days for a backup: see sheaf status"}
       # By the copy's own clock, so an origin cannot quiet it with made-up dates.

@@ -51,8 +51,11 @@ BackupResult backupResultOf(ByteView state) {
           .projects = own.projects};
 }
 
-Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std::string& rescan_reason) {
-  BackupState state{.mode = stored.mode, .logged = stored.proof == Proof::kLog, .rescan_reason = rescan_reason};
+Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const RunFacts& facts,
+                         const ProjectCounts& projects) {
+  BackupState state{.mode = stored.mode, .logged = stored.proof == Proof::kLog, .rescan_reason = facts.rescan_reason};
+  state.wind_down.source.trust = facts.trust;
+  state.projects = projects;
   if (!result.empty()) state = decode<BackupState>(result);
   state.result = stored;
   return encode(state);

@@ -28,9 +28,10 @@ struct BackupResult {
 };
 
 BackupResult backupResultOf(ByteView state);
-// The result of a run that has published that snapshot. `result` is empty if the ledger has lost it, and only then is
-// `rescan_reason` used.
-Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const std::string& rescan_reason);
+// The result of a run that has published that snapshot. `result` is empty if the ledger has lost it, and only then are
+// `facts` and `projects` used.
+Bytes withStoredSnapshot(ByteView result, const SnapshotInfo& stored, const RunFacts& facts,
+                         const ProjectCounts& projects);
 
 // Whether a run that has ended a rescan of several nights should be followed at once by another, for the changes since
 // it began. Not if the tree seems to be still, and that run would be cut short. One that has lost its log, or put off a

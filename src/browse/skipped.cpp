@@ -33,7 +33,8 @@ bool hasCopyAt(SnapshotReader& snapshot, const Place& place) {
 
 // One for each name that the note is about.
 std::vector<SkippedName> namesOf(SnapshotReader& snapshot, Note note) {
-  if (lackOf(note).isPending())
+  const bool awaits_server = note.reason == Note::kPending && note.error == EHOSTDOWN;
+  if (lackOf(note).isPending() && !awaits_server)
     note = {.reason = Note::kPending, .id = note.id, .place = note.place, .path = note.path};
   const Lack lack = lackOf(note);
   std::string_view meaning = lack.meaning;

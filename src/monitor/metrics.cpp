@@ -125,6 +125,11 @@ void describeProjects(Gauges& gauges, Repository& repository, const SnapshotInfo
   }
 }
 
+void describeSchedule(Gauges& gauges, const ExpectedSources& expected, const SnapshotInfo& last) {
+  if (isScheduled(expected, last)) return;
+  gauges.set("source_unscheduled", "1 if the configuration names only other sources", {{"source", last.source}}, 1);
+}
+
 void describeAlarms(Gauges& gauges, const std::vector<SnapshotInfo>& heads, const std::vector<Hold>& alarms) {
   std::map<std::string, size_t> counts;
   for (const SnapshotInfo& head : heads) counts[head.source] = 0;
@@ -272,6 +277,7 @@ std::vector<Gauge> collectMetrics(const std::function<RepositoryAccess()>& open,
   });
   for (const auto& [source, snapshots] : sources) {
     describeSource(gauges, source, snapshots);
+    describeSchedule(gauges, expected, snapshots.back());
     attempt("log", source, [&] {
       describeReviews(gauges, source, repository.load(snapshots.back()).facts);
       // The origin says where a source is.

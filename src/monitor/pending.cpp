@@ -1,7 +1,6 @@
 #include "monitor/pending.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "backup/run/handover.h"
 #include "browse/snapshot_reader.h"
@@ -97,8 +96,12 @@ std::optional<uint64_t> nightsLeft(Repository& repository, const SnapshotInfo& i
     night.entries += period.samples.back().files;
     night.bytes += period.samples.back().bytes;
   }
-  if (workOf(night) == 0) return std::nullopt;
-  return saturated(std::ceil(workOf({.entries = info.pending, .bytes = info.pending_bytes}) / workOf(night)));
+  // Either the requests or the bytes have limited that night, and nothing tells which.
+  std::optional<uint64_t> least;
+  for (const auto& [left, done] : {std::pair(info.pending, night.entries), {info.pending_bytes, night.bytes}}) {
+    if (left > 0 && done > 0) least = std::min(least.value_or(UINT64_MAX), (left - 1) / done + 1);
+  }
+  return least;
 }
 
 }  // namespace

@@ -63,6 +63,10 @@ std::vector<std::string> unsavedSources(const ExpectedSources& expected, const s
   return names;
 }
 
+bool isScheduled(const ExpectedSources& expected, const SnapshotInfo& newest) {
+  return expected.empty() || unsavedSources(expected, {newest}).size() < expected.size();
+}
+
 std::vector<SourceStanding> sourceStandings(Repository& repository, const ExpectedSources& expected) {
   std::vector<SnapshotInfo> heads = repository.newestFor(repository.heads());
   std::erase_if(heads, [](const SnapshotInfo& head) { return head.removed || !head.extract_of.empty(); });

@@ -14,6 +14,9 @@ using ExpectedSources = std::map<std::string, std::string>;
 // The names of those that have none, given the newest snapshot of each source.
 std::vector<std::string> unsavedSources(const ExpectedSources& expected, const std::vector<SnapshotInfo>& newest);
 
+// Whether the source of that snapshot can be late: if it is expected, or none is.
+bool isScheduled(const ExpectedSources& expected, const SnapshotInfo& newest);
+
 struct FailedBackup {
   Time time;
   std::string message;

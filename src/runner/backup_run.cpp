@@ -2,6 +2,7 @@
 
 #include "backup/log_lag.h"
 #include "backup/result.h"
+#include "browse/projects.h"
 #include "runner/erase_run.h"
 #include "source/parents.h"
 
@@ -46,13 +47,18 @@ void reportStoredSnapshot(Repository& repository, const BackupParameters& parame
     // It was never published, is forgotten already, or cannot be asked for. The report is then all that is known.
     return;
   }
-  std::string rescan_reason;
+  RunFacts facts;
+  ProjectCounts counts;
   try {
-    if (!closed) rescan_reason = repository.load(stored).facts.rescan_reason;
+    if (!closed) {
+      facts = repository.load(stored).facts;
+      const std::vector<Project> projects = readProjects(repository, stored);
+      counts = countProjects(projects, vanishedSince(repository, stored, projects, stored.started), Time{});
+    }
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is published all the same
   }
   run.state = Run::kClosed;
-  run.result = withStoredSnapshot(closed ? ByteView(run.result) : ByteView(), stored, rescan_reason);
+  run.result = withStoredSnapshot(closed ? ByteView(run.result) : ByteView(), stored, facts, counts);
   report.failure.clear();
   report.exit = Exit::kComplete;
 }

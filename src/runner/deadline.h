@@ -13,9 +13,9 @@ bool isEnding(Workspace& workspace, const Run& run);
 // Whether a backup began too long before a command to stand for that command's own. A repeat after Ctrl-C is in time.
 bool isOlderThanCommand(const Run& run, Time command_began);
 
-// An ending run cannot be the night's own, which must see the source as it is now. If it was stopped, this publishes it:
-// one that was winding down also without the source, if that is not as it was. It has then done the --full or --rescan
-// that `wanted` may repeat. It also ends a stopped run that its own user has twice been unable to resume.
+// An ending run cannot be the night's own, which must see the source as it is now. If it was stopped, this publishes
+// it: one that was winding down also without the source, if that is not as it was. It has then done the --full or
+// --rescan that `wanted` may repeat. It also ends a stopped run that its own user has twice been unable to resume.
 void finishEndingRun(Caller& caller, Runner& runner, BackupParameters& wanted);
 
 // If a run that reads less than `wanted` is at work, waits until it is not, and returns true.

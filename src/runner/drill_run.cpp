@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/run/handover.h"
+#include "backup/saved_rules.h"
 #include "base/location.h"
 #include "base/warnings.h"
 #include "repository/config.h"
@@ -18,7 +19,8 @@ constexpr uint64_t kLeastFiles = 1000;
 // The drill goes on without a source that is not there, as after a disaster.
 void chooseLiveSource(Repository& repository, VerifyParameters& parameters) {
   const SnapshotInfo& info = parameters.snapshot;
-  const Bytes identity = savedIdentity(repository.load(info));
+  const Snapshot snapshot = repository.load(info);
+  const Bytes identity = savedIdentity(snapshot);
   std::string why = "it is another filesystem now";
   try {
     if (info.arrival && !parseLocation(info.location).isPath())
@@ -28,7 +30,7 @@ void chooseLiveSource(Repository& repository, VerifyParameters& parameters) {
     const bool same = openSource({info.location})->source_match(identity) == SourceMatch::kSame;
     parameters.by_times = !same && info.proof == Proof::kFrozen;
     if (same || parameters.by_times) {
-      parameters.source = SourceOptions{info.location};
+      parameters.source = SourceOptions{info.location, rulesOf(snapshot).cross_mounts};
       return;
     }
   } catch (const Error& error) {

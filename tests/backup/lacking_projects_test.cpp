@@ -23,6 +23,22 @@ TEST(LackingProjects, AFileThatIsBusyThreeNightsInARowIsALackUntilItIsSaved) {
   });
 }
 
+TEST(LackingProjects, ANightThatDoesNotComeToItDoesNotEndThatCount) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId file = filesystem.make({makeFiles(filesystem, {kRoot, "lab"}, 1), "busy"}, FileType::kRegular, true);
+    const auto write = [&] { filesystem.write(file); };
+    for (int night = 1; night <= 2; ++night) Night(site, {}).run(write);
+    Night cut(site, {.begin = 1'000'000});
+    const SnapshotInfo info = cut.run([&] {
+      write();
+      if (cut.row == "catch-up/objects") cut.beginWindDown();
+    });
+    ASSERT_GT(info.pending, 0);
+    EXPECT_EQ(counter(cut.counters, "files"), 0) << "what is pending is not saved";
+    EXPECT_EQ(stateAfter(site, Night(site, {}).run(write)), ProjectState::kInPart);
+  });
+}
+
 TEST(LackingProjects, SoIsOneThatIsMadeAnewEachDay) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const ObjectId lab = makeFiles(filesystem, {kRoot, "lab"}, 1);

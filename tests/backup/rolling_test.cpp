@@ -474,6 +474,17 @@ TEST(Rolling, BlamesNoFileForTheOneThatHasTakenItsName) {
   }
 }
 
+TEST(Rolling, AFileThatItCannotReadIsOneError) {
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = kHour;
+    const ObjectId file = filesystem.make({kRoot, "name"}, FileType::kRegular);
+    backUp(site);
+    sleepFor(3h);
+    filesystem.failing = [&](ObjectId id) { return id == file; };
+    EXPECT_EQ(site.backUp().info.errors, 1);
+  });
+}
+
 // Describes the first broken promise of some nights that each owe all of the tree, or a part of it.
 std::string nightsWithMisses(uint64_t seed, ChurnRule omitted, uint64_t& mended) {
   std::string broken;

@@ -6,13 +6,13 @@
 |---|---|---|
 | After the eviction of a CephFS client, the resumed restore lacked 82 of 164 files, though the new mount was sound. | Every errno but `ENOSPC` became a lasting remark, and a checkpoint had committed those. | An errno that means a lost client stops the restore with 4. One that means a lost server puts the task off. `EIO` stays a file's, since nothing tells it apart. |
 | A saved `.snap/etc` made a snapshot of the half-restored home, which could then not be removed. | A restore entered whatever answered to a name. | Such a directory is entered only if its parent lists it, and is otherwise `failed`. |
-| After a kill, a file stayed in its directory's project, and was `kept` as a user's change. | XFS takes a file into such a directory only under that project, and that passing change was noted nowhere. | It is noted first. Whoever then finds the file puts the project back. |
+| After a kill, a file stayed in its directory's project, and was `kept` as a user's change. | XFS takes a file into such a directory only under that project, and that passing change was noted nowhere. | It is noted first. Whoever then finds the file puts the project back, as the stage of the links already did. |
 | A user's restore of a directory of mode 0644 exited with 1 for ever, with all in place. | The last stages opened the target through `.`, which takes the right to enter it. | It is opened without that right. |
 
 **Choices.** Listing the parent of every directory that is already there would cost the square of a large one. So only seven names that filesystems are known to keep for themselves are looked for. At first a root's `.zfs` still got its entries, since the tree was built in the veil and then merged. Those names now stay out of the veil if they are taken.
 
 **The cost.** A file that crosses a project's border takes a note more, made and removed.
 
-**Still open.** A capped `copy` drops the bundle that it is at whenever it stops, so windows that carry less than one bundle never gain. A task is one bundle, and it does not know the cap (`test_short_windows.py`). And a kill while a *further* name of a file crosses into another project is not mended: the note is there, but only the first name's task asks for it. That restore exits with 3 and names the file.
+**Still open.** A capped `copy` drops the bundle that it is at whenever it stops, so windows that carry less than one bundle never gain. A task is one bundle, and it does not know the cap (`test_short_windows.py`).
 
 **The tests.** `TargetTrouble` in `restore_test`, and `test_restore_passing_states.py`.

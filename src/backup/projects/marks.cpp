@@ -130,14 +130,15 @@ NightClaim claimOf(Planner& run, Time tonight) {
 
 uint32_t earlierSkips(Walk& walk, const Note& note, const ObjectRecord& record) {
   const bool is_skipped = record.old || record.data == ObjectRecord::kMissing;
-  if (!is_skipped || !lackOf(note).explains_skip || lackOf(note).isPending() || !walk.state.base) return 0;
+  if (!is_skipped || !lackOf(note).explains_skip || !walk.state.base) return 0;
   TableReader notes(walk.cache, tableOf(walk.baseSnapshot().tables, kNotesTable));
   std::optional<Note> last = reasonToSkip(notes, note.id, 0);
   // It may be made anew each day.
-  const std::optional<Place> place = last ? std::nullopt : walk.catalog.placeOf(note.id);
+  const std::optional<Place> place = last || lackOf(note).isPending() ? std::nullopt : walk.catalog.placeOf(note.id);
   if (const auto held = place ? walk.base().name(*place) : std::nullopt; held && !held->excluded)
     last = reasonToSkip(notes, held->id, 0);
-  return last && !lackOf(*last).isPending() ? last->earlier_nights + 1 : 0;
+  // A night that did not come to it neither counts nor ends the count.
+  return last ? last->earlier_nights + (lackOf(*last).isPending() ? 0 : 1) : 0;
 }
 
 Marks marksOf(Walk& walk, const Note& note) {

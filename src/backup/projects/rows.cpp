@@ -176,19 +176,25 @@ class RowWriter {
   }
 
   void noteVanished(const std::vector<ProjectTop>& tops) {
-    const auto rest = last_rows_.find(walk_.catalog.root);
-    if (rest == last_rows_.end()) return;
-    vanishings_ = rest->second.vanishings;
+    // Another filesystem has other ids, and its projects are then known by their paths.
+    const std::optional<SnapshotInfo> former = walk_.state.former ? walk_.state.former->info : std::nullopt;
+    const auto rest = last_rows_.find(context_.base(walk_.state).root);
+    if (rest == last_rows_.end() && !former) return;
+    if (!former) vanishings_ = rest->second.vanishings;
     const auto stayed = std::ranges::count_if(tops, [&](const ProjectTop& top) { return last_rows_.contains(top.id); });
     if (stayed + 1 == std::ssize(last_rows_)) return;
     std::vector<Project> now;
     now.reserve(tops.size());
     for (const ProjectTop& top : tops) now.push_back({top.path, {top.id}});
-    SnapshotReader last(walk_.cache, context_.base(walk_.state));
-    totals_.counts.vanished = vanishedOf(readProjects(last), now, walk_.catalog.objects).size();
+    SnapshotReader last(walk_.cache, former ? context_.repository.load(*former) : context_.base(walk_.state));
+    const std::vector<Project> before = readProjects(last);
+    if (former && !before.empty() && before.front().path.empty()) vanishings_ = before.front().row.vanishings;
+    totals_.counts.vanished = vanishedOf(before, now, walk_.catalog.objects).size();
     if (totals_.counts.vanished == 0) return;
     if (vanishings_.size() == kMostVanishings) vanishings_.erase(vanishings_.begin());
-    vanishings_.push_back({claim_.tonight, walk_.state.base->id, totals_.counts.vanished});
+    // The run may have begun days ago, and the morning check names it only for so long.
+    const Time noticed = context_.parameters.date ? claim_.tonight : std::max(claim_.tonight, wallClock());
+    vanishings_.push_back({noticed, last.snapshot().info.id, totals_.counts.vanished});
   }
 
   // Whether all that the rescan sees of the project, it sees tonight or later.

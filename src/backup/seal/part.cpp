@@ -79,7 +79,7 @@ BackupRows checkingPacks() {
     {.id = "seal/late damage", .shown = "seal", .jumps = {{hasUnlistedDamage, "seal/new damage"}}},
     {.id = "seal/packs", .shown = "seal", .reads = {kNewSumsTable, kTopSumsTable},
      .consults = {kCatalog, inputOf(kNewSumsTable), kLastUnscannedTable, kNeededTable, kNotesTable, kPinnedProjectsTable,
-         kChangeSignsTable}, .drains = {kPackUsesTable, kPostingsTable},
+         kChangeSignsTable, kFormerNamesTable, kFormerObjectsTable}, .drains = {kPackUsesTable, kPostingsTable},
      .writes = {kGoneTable, kNeededTable, kNewSumsTable, kProjectCountsTable, kProjectsTable},
      .plan = planPacksAndProjects},
     {.id = "seal/older uses", .shown = "seal", .due = mustFindOlderPacks, .reads = {kGoneTable}, .consults = {kCatalog},

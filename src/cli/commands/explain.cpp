@@ -269,6 +269,25 @@ std::optional<Explanation> explainLost(Repository& repository, const SnapshotInf
   return lost;
 }
 
+// For a path of which no snapshot has a copy. `snapshots` are the oldest first.
+std::optional<Explanation> explainNeverSaved(Repository& repository, const std::vector<SnapshotInfo>& snapshots,
+                                             const SourceRoots& roots) {
+  for (const SnapshotInfo& info : snapshots | std::views::reverse) {
+    const std::optional<Bytes> path = roots.pathIn(info);
+    if (!path || info.skipped + info.errors + info.pending == 0) continue;
+    std::optional<SkippedName> note;
+    tolerate(Fault::kDamaged, [&] {
+      OpenSnapshot open(repository, info);
+      const Way way = follow(open.reader, ExcludeRules(std::vector<std::string>()), *path);
+      if (way.missing.empty()) note = firstNoteOn(open.reader, way.reached, {});
+      if (!way.missing.empty() && !way.goes_on) note = firstNoteOn(open.reader, {}, {way.reached, Bytes(way.missing)});
+    });
+    if (note)
+      return skippedAs("skipped", fmt::format("is in no snapshot, and has gone since. In {}, it", info.id), *note);
+  }
+  return std::nullopt;
+}
+
 // An absolute path outside all sources counts from a snapshot's root, unless this machine has something there.
 bool isLocalPath(const ExplainOptions& options) {
   constexpr Duration kPatience = 5s;
@@ -334,6 +353,7 @@ Explanation explainIn(Session& session, const SnapshotInfo& latest, const Explai
   if (found || seen)
     return withLastSeen(session.repository(), found.value_or(Explanation{"deleted", "has been deleted or moved"}),
                         seen);
+  if (std::optional<Explanation> skipped = explainNeverSaved(session.repository(), all, readRoots())) return *skipped;
   return {"unknown", fmt::format("is in no snapshot: {} held no {} at that time, so it is newer or mistyped",
                                  shownPath(way.path), shownPath(way.missing))};
 }

@@ -161,6 +161,8 @@ bool showSnapshot(Session& session, const Options& options, const SnapshotInfo& 
   } else if (!session.quiet || counts.needAttention() > 0 || !in_lost.empty()) {
     printTable(options, projects, due, in_lost);
     std::ranges::for_each(vanished, printVanished);
+    if (counts.unsafe() > 0 && !session.repository().damagedFiles(info.source).empty())
+      writeOutput("Files that were found damaged in the repository count as unreadable: `sheaf check` names them.\n");
     writeOutput(fmt::format("{}, snapshot {}: {}.{}{}\n", info.source, info.id, countsText(counts),
                             since ? fmt::format(" The saved ones are as of {} or later.", formatLocalTime(*since)) : "",
                             options.all || counts.safe() == 0 ? "" : " --all lists them."));
@@ -181,12 +183,17 @@ Exit showProjects(Session& session, const Options& options) {
     if (choice.name.empty()) choice.name = "latest";
     return showSnapshot(session, options, choice.find(session), due) ? Exit::kComplete : Exit::kPartial;
   }
-  const std::vector<SourceStanding> sources = sourceStandings(session.repository(), session.expectedSources());
+  const ExpectedSources expected = session.expectedSources();
+  const std::vector<SourceStanding> sources = sourceStandings(session.repository(), expected);
   if (sources.empty()) fail(Fault::kNotFound, "the repository has no snapshot, so no project is saved");
   bool all_safe = true;
   for (const SourceStanding& source : sources) {
     if (!source.newest) showUnsavedSource(session, source.name);
-    all_safe &= source.newest && showSnapshot(session, options, *source.newest, due);
+    if (!source.newest || isScheduled(expected, *source.newest)) {
+      all_safe &= source.newest && showSnapshot(session, options, *source.newest, due);
+    } else if (!session.quiet) {
+      showSnapshot(session, options, *source.newest, std::min(due, source.newest->time()));
+    }
   }
   return all_safe ? Exit::kComplete : Exit::kPartial;
 }

@@ -192,14 +192,18 @@ Exit printBackupSummary(const Session& session, const RunReport& report, const s
     for (const char* name : {"files_read", "bytes_read", "bytes_stored", "source_operations"}) {
       line[name] = counter(report.counters, name);
     }
-    line["lost"] = counter(report.run.counters, kLostFilesCounter);
+    // A machine that has not seen the run's end has only an earlier part of its counters.
+    const auto total = [&](const auto& name) {
+      return finished && report.costs.empty() ? Json() : Json(counter(report.run.counters, name));
+    };
+    line["lost"] = total(kLostFilesCounter);
     line["haste"] = counter(report.run.counters, kHasteCounter);
     line["leads"] = counter(report.run.counters, kLeadsCounter);
     if (!result.rescan_reason.empty()) line["rescan_reason"] = result.rescan_reason;
     if (result.log_is_behind) line["log_behind"] = true;
     if (finished) line["projects"] = countsJson(result.projects);
-    line["missed_changes"] = counter(report.run.counters, kMissedChangesCounter);
     if (finished && result.findings_left > 0) line["missed_changes_left"] = result.findings_left;
+    line["missed_changes"] = total(kMissedChangesCounter);
     line["oldest_look"] = oldest_review ? Json(formatTime(*oldest_review, /*exact=*/true)) : Json();
     line.update(trustJson(trust));
     line["caveats"] = result.caveats;

@@ -30,6 +30,26 @@ def test_a_user_restores_a_directory_that_she_may_not_enter(plain, open_folder):
     assert (os.stat(open_folder / "back").st_mode & 0o777, (open_folder / "back/file").read_text()) == (0o644, "saved")
 
 
+def project_of(file):
+    return int(run("lsattr", "-p", file).stdout.split()[0])
+
+
+def kill_while_in_project(repo, command, file, project):
+    """The restore stands still after each link. If the kill comes too late all the same, the next try waits longer."""
+    for seconds in (1, 5, 25):
+        file.unlink()
+        restore = held(repo, repo.folder / "trace", "linkat", f"delay_exit={seconds}s", *command)
+        wait_until(lambda: not restore.running() or file.exists() and project_of(file) == project, "it", 240)
+        for pid in set(restore.pids()) - {restore.process.pid}:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        restore.kill()
+        if project_of(file) == project:
+            return
+        repo(*command)
+    pytest.fail("no kill came while the file had that project")
+
+
 @needs_strace
 def test_a_file_that_a_kill_has_left_in_its_directorys_project_gets_its_own(repo, owned):
     top = owned(Local, "xfs").path / "top"
@@ -37,21 +57,6 @@ def test_a_file_that_a_kill_has_left_in_its_directorys_project_gets_its_own(repo
     run("chattr", "-p", 9, "+P", file.parent)
     repo.backup(top, *ONE)
     command = ("restore", "latest", top, "--overwrite", "if-changed")
-
-    def project():
-        return int(run("lsattr", "-p", file).stdout.split()[0])
-    # It stands still after each link. If the kill comes too late all the same, the next try waits longer.
-    for seconds in (1, 5, 25):
-        file.unlink()
-        restore = held(repo, repo.folder / "trace", "linkat", f"delay_exit={seconds}s", *command)
-        wait_until(file.exists, "its name", 120)
-        for pid in set(restore.pids()) - {restore.process.pid}:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-        restore.kill()
-        left_in = project()
-        repo(*command)
-        assert project() == 0
-        if left_in == 9:
-            return
-    pytest.fail("no kill came between the file's name and its project")
+    kill_while_in_project(repo, command, file, 9)
+    repo(*command)
+    assert project_of(file) == 0
