@@ -154,7 +154,8 @@ class Job::State {
       // This lead cannot tell whether the ledger still has the commits that replaced them.
       for (SlotIndex i = 0; i < kSlots; ++i) slot(i).obsolete().keepAll();
       tolerate(Fault::kUnavailable, [&] { race({[&] { speak(*link); }, [&] { listen(*link); }}); });
-      if (backingOff() || is_cut_off_) election_.abstain();
+      // While one lead after another finds a server silent, the role must go on to those that have not tried.
+      if (backingOff() || has_tried_) election_.abstain();
     }
   }
 
@@ -168,7 +169,7 @@ class Job::State {
     status_.ledger_ms = reachability_.ledgerTime().value() / 1ms;
     const Instant linked_at = now();
     while (true) {
-      // While one lead after another finds a server silent, the role must go on to those that have not tried.
+      // A new lead gets a moment to try the server itself.
       if (now() - linked_at >= kFirstPauseWithoutProbe) reachability_.tryAgainIfDue();
       for (SlotIndex i = 0; i < kSlots; ++i) status_.slots[i] = slot(i).status();
       status_.busy_walkers = std::max(main_.pool().busyWalkers(), background_tasks_.pool().busyWalkers());
@@ -186,6 +187,7 @@ class Job::State {
       status_.outages = reachability_.outages().takeNews();
       status_.silent_ago_ms = reachability_.outages().silentAgoMs();
       status_.answered_ago_ms = reachability_.outages().answeredAgoMs();
+      status_.recovered_ago_ms = reachability_.outages().recoveredAgoMs();
       const Bytes message = encode(status_);
       status_.committed.clear();
       status_.background_tasks_committed.clear();
@@ -212,7 +214,7 @@ class Job::State {
       jobs_ = order.jobs;
       clock_.hear(order.time, order.is_true_time);
       reachability_.outages().obey(order.outages);
-      is_cut_off_ = order.is_cut_off;
+      has_tried_ = order.has_tried;
       if (order.last_outage) std::tie(last_outage_, outage_heard_at_) = std::pair(order.last_outage, now());
       // A lead that has not read the ledger yet knows of none.
       if (order.limits && !order.left_ms) deadline_.reset();
@@ -274,8 +276,8 @@ class Job::State {
   size_t jobs_ = 0;  // of the run
   std::optional<RunOutage> last_outage_;
   Instant outage_heard_at_;
-  bool is_cut_off_ = false;
   bool lacks_walkers_ = false;  // for both lanes at once
+  bool has_tried_ = false;
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;

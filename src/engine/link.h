@@ -57,6 +57,7 @@ struct JobStatus {
   OutageNews outages;
   std::optional<uint64_t> silent_ago_ms;
   std::optional<uint64_t> answered_ago_ms;
+  std::optional<uint64_t> recovered_ago_ms;
   std::optional<RunOutage> last_outage;  // only in its first message: as the last lead had it
   int64_t sent_ns = 0;                   // by the job's own steady clock
   // As above, of the background task slot.
@@ -104,6 +105,7 @@ struct LeadOrder {
   std::optional<int64_t> left_ms;  // until the deadline
   OutageOrder outages;
   bool is_cut_off = false;  // see Membership::isCutOff()
+  bool has_tried = false;   // its machine has found the source silent, and another has yet to
   std::optional<RunOutage> last_outage;
   // The `sent_ns` of a status. No resume point needs what the job had replaced by then.
   std::optional<int64_t> released_ns;
@@ -113,8 +115,13 @@ struct LeadOrder {
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {
-    LeadOrder next{
-        .limits = limits, .jobs = jobs, .stop = stop, .ended = ended, .outages = outages, .is_cut_off = is_cut_off};
+    LeadOrder next{.limits = limits,
+                   .jobs = jobs,
+                   .stop = stop,
+                   .ended = ended,
+                   .outages = outages,
+                   .is_cut_off = is_cut_off,
+                   .has_tried = has_tried};
     for (size_t i = 0; i < kSlots; ++i) next.slots[i] = {slots[i].thieves, slots[i].quota};
     return next;
   }

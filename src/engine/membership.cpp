@@ -11,7 +11,7 @@ constexpr size_t kMaxConnections = 8192;
 constexpr size_t kMaxUnsentNotices = 4096;
 // A server is down once every healthy machine has lately found the source silent. Until then, or until it answers,
 // one that has leaves new work to the others. Both spans begin anew with each further witness, so that the work reaches
-// the last machine.
+// the last machine. A recovery ends all testimony, since the next silence may be one machine's own trouble.
 constexpr Duration kWitnessFor = 2min;
 constexpr Duration kCutOffFor = 45s;
 // After so many, the others need not wait as long to agree.
@@ -107,16 +107,18 @@ bool Membership::othersMayReach(uint64_t machine) const {
 void Membership::hearOfOutages(Member& member) {
   const JobStatus& status = member.status;
   answered_at_ = std::max(answered_at_, fromAgoMs(status.answered_ago_ms));
+  recovered_at_ = std::max(recovered_at_, fromAgoMs(status.recovered_ago_ms));
   const Instant failed_at = fromAgoMs(status.failed_ago_ms);
   member.impaired = now() < failed_at + kImpairedFor && !isOver(failed_at);
-  if (status.silent_ago_ms) {
-    const Instant met_at = fromAgoMs(status.silent_ago_ms);
+  const auto isPast = [this](Instant silence) { return silence < recovered_at_ + kRetryPause; };
+  if (const Instant met_at = fromAgoMs(status.silent_ago_ms); !isPast(met_at)) {
     if (!silence_met_at_.contains(status.machine)) newest_witness_at_ = std::max(newest_witness_at_, met_at);
     Instant& latest = silence_met_at_.try_emplace(status.machine, met_at).first->second;
     latest = std::max(latest, met_at);
   }
-  std::erase_if(silence_met_at_,
-                [this](const auto& met) { return now() - std::max(met.second, newest_witness_at_) > kWitnessFor; });
+  std::erase_if(silence_met_at_, [&](const auto& met) {
+    return isPast(met.second) || now() - std::max(met.second, newest_witness_at_) > kWitnessFor;
+  });
   // They may have yet to find this lead.
   const bool others_may_reach = othersMayReach(status.machine) || now() - began_ < kRollCall;
   if (const auto& last = status.last_outage; last && last->ago_ms * 1ms < kLongestHandover) {
@@ -133,6 +135,7 @@ void Membership::hearOfOutages(Member& member) {
     member.order.last_outage = {static_cast<uint64_t>(outages_.present() / 1ms), *ago_ms};
   member.order.is_cut_off = isCutOff(status.machine);
   member.is_witness = silence_met_at_.contains(status.machine);
+  member.order.has_tried = member.is_witness && othersMayReach(status.machine);
 }
 
 // A wait that has counted was one for a server that is down.

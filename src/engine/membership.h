@@ -118,6 +118,7 @@ class Membership {
   std::map<uint64_t, Instant> silence_met_at_;  // likewise
   Instant newest_witness_at_ = Instant::min();  // when the last of those was added
   Instant answered_at_ = Instant::min();        // see OutageClock::noteAnswer()
+  Instant recovered_at_ = Instant::min();       // and noteRecovery()
   OutageClock outages_;
   Instant began_ = now();
   std::optional<uint64_t> patience_ms_;

@@ -23,6 +23,7 @@ struct OutageNews {
   uint64_t longest_ms = 0;
   std::optional<uint64_t> present_ms;  // if a call has been silent since the last news
   bool has_answer = false;             // since then too
+  bool has_recovery = false;           // likewise
 };
 
 // What the lead tells each job, and that its walkers.
@@ -45,10 +46,17 @@ class OutageClock {
     if (!order_.others_may_reach) longest_ = std::max(longest_, noted_at_ - since_);
     is_news_ = true;
   }
-  // What had failed or been silent in this process has now succeeded.
+  // What had failed or been silent in this process may work again, so it is worth another try.
   void noteAnswer() {
     answered_at_ = now();
     has_answer_ = true;
+  }
+  // It has worked, so earlier silences prove nothing about the next. The late answer to a call that was given up is no
+  // recovery: a call that is always so slow would go round the machines for ever.
+  void noteRecovery() {
+    noteAnswer();
+    recovered_at_ = now();
+    has_recovery_ = true;
   }
   bool isOngoing() const { return noted_at_ >= now() - kLongestLull; }
   Duration longest() const { return longest_; }
@@ -56,10 +64,13 @@ class OutageClock {
   Duration present() const { return noted_at_ == Instant::min() ? Duration() : noted_at_ - since_; }
   std::optional<uint64_t> silentAgoMs() const { return agoMs(noted_at_); }
   std::optional<uint64_t> answeredAgoMs() const { return agoMs(answered_at_); }
+  std::optional<uint64_t> recoveredAgoMs() const { return agoMs(recovered_at_); }
 
   // Toward the lead.
   OutageNews takeNews() {
-    OutageNews news{.longest_ms = summary().longest_ms, .has_answer = std::exchange(has_answer_, false)};
+    OutageNews news{.longest_ms = summary().longest_ms,
+                    .has_answer = std::exchange(has_answer_, false),
+                    .has_recovery = std::exchange(has_recovery_, false)};
     if (std::exchange(is_news_, false)) news.present_ms = (noted_at_ - since_) / 1ms;
     return news;
   }
@@ -76,6 +87,7 @@ class OutageClock {
     longest_ = std::max<Duration>(longest_, news.longest_ms * 1ms);
     if (news.present_ms) note(*news.present_ms * 1ms);
     if (news.has_answer) noteAnswer();
+    if (news.has_recovery) noteRecovery();
   }
 
  private:
@@ -85,9 +97,11 @@ class OutageClock {
   Instant since_;
   Instant noted_at_ = Instant::min();
   Instant answered_at_ = Instant::min();
+  Instant recovered_at_ = Instant::min();
   Duration longest_{};
   bool is_news_ = false;
   bool has_answer_ = false;
+  bool has_recovery_ = false;
   OutageOrder order_;
 };
 

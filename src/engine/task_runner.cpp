@@ -336,7 +336,7 @@ void TaskRunner::runTask(Running::iterator entry) {
     if (waiting_bytes_ - waited > bytes) spawning_kinds_.set(entry->held.task.kind);
     dropFailure(*entry);
     if (entry->reported) finished_.push_back(entry->held.number);
-    if (entry->has_failed) daemon_.outages->noteAnswer();
+    if (entry->has_failed) daemon_.outages->noteRecovery();
     unreported_ = true;
   } catch (const Error& error) {
     // A report that has failed is lost, and no later one could stand for it.

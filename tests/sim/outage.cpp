@@ -13,14 +13,13 @@ constexpr Duration kPatience = 40s;
 // For the work itself, which takes a few seconds, and for the pauses between tries.
 constexpr Duration kSlack = 20s;
 
-}  // namespace
-
-void outageWorkload(Simulation& simulation) {
+// A call to the server fails after `delay`. The night may take `extra` longer for that.
+void loseServer(Simulation& simulation, Duration delay = {}, Duration extra = {}) {
   World& world = simulation.world;
   MemoryFilesystem filesystem(world.below(UINT64_MAX), {});
   for (uint64_t left = world.between(10, 60); left > 0; --left) filesystem.change(kGrowingMix);
   filesystem.before_call = [&](std::string_view) { visit(world, kSource); };
-  simulation.cluster.jobs_each = world.between(1, 6);
+  simulation.cluster.jobs_each = world.between(1, delay > 0s ? 2 : 6);
 
   std::vector<std::unique_ptr<Source>> sources;
   Group jobs;
@@ -36,9 +35,13 @@ void outageWorkload(Simulation& simulation) {
         });
     return decode<BackupState>(run.result).result.verdict;
   };
-  if (world.chance(0.5)) back_up();
+  if (delay > 0s || world.chance(0.5)) back_up();
   for (uint64_t left = world.between(1, 20); left > 0; --left) filesystem.change(kGrowingMix);
-  if (world.chance(0.7)) {
+  if (delay > 0s) {
+    // Not the root's, or the question whether the rest answers would be delayed too.
+    filesystem.metadata_server_down = (filesystem.serverOf(MemoryFilesystem::kRoot) + 1) % 3;
+    filesystem.is_down_for_caller = [delay] { return sleepFor(delay), true; };
+  } else if (world.chance(0.7)) {
     filesystem.data_server_down = world.below(4);
   } else {
     filesystem.metadata_server_down = world.below(3);
@@ -47,11 +50,9 @@ void outageWorkload(Simulation& simulation) {
   if (back_up() == Verdict::kComplete) return;
   ++world.seen["server given up"];
   const Duration length = now() - began;
-  if (length < kPatience || length > kPatience + kSlack)
+  if (length < kPatience || length > kPatience + kSlack + extra)
     fail(Fault::kFailed, "the night took {:.0f} s, with a patience of {} s", toSeconds(length), kPatience / 1s);
 }
-
-namespace {
 
 // Without `patience` it has no deadline.
 void backUpWhole(Simulation& simulation, MemoryFilesystem& filesystem, Duration patience) {
@@ -104,6 +105,43 @@ void growComb(MemoryFilesystem& filesystem, int teeth) {
 }
 
 }  // namespace
+
+void outageWorkload(Simulation& simulation) { loseServer(simulation); }
+
+void frozenServerWorkload(Simulation& simulation) {
+  constexpr Duration kTry = 4s;
+  simulation.cluster.machines = static_cast<Node>(simulation.world.between(12, 16));
+  simulation.cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  loseServer(simulation, kTry, simulation.cluster.machines * (kTry + kRollCall));
+}
+
+void restartThenLostLinkWorkload(Simulation& simulation) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  cluster.machines = static_cast<Node>(world.between(2, 3));
+  cluster.walkers_each = 1;
+  cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  MemoryFilesystem filesystem(world.below(UINT64_MAX), {.width = 1});
+  growComb(filesystem, 6 * cluster.machines);
+  filesystem.before_call = [&](std::string_view) {
+    sleepFor(world.spread(100ms, 200ms));
+    visit(world, kSource);
+  };
+  Group nemesis;
+  nemesis.spawn([&] {
+    const size_t server = (filesystem.serverOf(MemoryFilesystem::kRoot) + 1) % 3;
+    sleepFor(world.spread(5s, 10s));
+    filesystem.metadata_server_down = server;
+    sleepFor(5s);
+    filesystem.metadata_server_down.reset();
+    sleepFor(world.spread(4s, 20s));
+    filesystem.is_down_for_caller = [&, cut_off = static_cast<Node>(world.below(cluster.machines))] {
+      return SimProcess::current()->machine == cut_off && ++world.seen["lost link"] > 0;
+    };
+    filesystem.metadata_server_down = server;
+  });
+  backUpWhole(simulation, filesystem, 10s);
+}
 
 void lostLinkWorkload(Simulation& simulation) {
   if (simulation.cluster.machines > 1) loseLinks(simulation, 1);

@@ -84,6 +84,12 @@ TEST(Simulator, ALinkThatMostMachinesLoseCostsNoFile) {
 
 TEST(Simulator, ManyMachinesWaitOnceForAServerThatIsDown) { sweep(wideOutageWorkload, "wide-outage", 3); }
 
+TEST(Simulator, NoMachineLeadsTwiceBehindAFrozenServer) { sweep(frozenServerWorkload, "frozen-server", 2); }
+
+TEST(Simulator, ALostLinkAfterARestartIsNotBlamedOnFiles) {
+  EXPECT_TRUE(sweep(restartThenLostLinkWorkload, "restart-lost-link", 3).contains("lost link"));
+}
+
 TEST(Simulator, NoMachineStandsIdleOnceAServerIsBack) {
   EXPECT_TRUE(sweep(shortOutageWorkload, "short-outage", 12).contains("recovery"));
 }

@@ -63,6 +63,10 @@ void lostLinkWorkload(Simulation& simulation);
 // Those two with many machines, of which most lose the link, or all.
 void lostRackWorkload(Simulation& simulation);
 void wideOutageWorkload(Simulation& simulation);
+// Likewise, but each call to the server takes seconds to fail.
+void frozenServerWorkload(Simulation& simulation);
+// A server restarts, and soon after one machine loses it. The snapshot must be complete.
+void restartThenLostLinkWorkload(Simulation& simulation);
 // Some or all machines lose a server for a while. Within 10 s of its return, each must be at work.
 void shortOutageWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.

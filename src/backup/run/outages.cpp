@@ -51,7 +51,7 @@ std::shared_ptr<Outages::Apart> Outages::start(std::function<void()> body) {
     try {
       BlockingCalls::watch(call->blocking);
       body();
-      if (call->was_silent) clock_->noteAnswer();
+      if (call->was_silent) call->is_left ? clock_->noteAnswer() : clock_->noteRecovery();
     } catch (const std::exception&) {
       call->failure = std::current_exception();
     }
@@ -130,7 +130,7 @@ void Outages::probeUntilAnswered(std::function<void()> body) {
     blocking->leaveBehind();
     BlockingCalls::watch(blocking);
     persist(body);
-    clock_->noteAnswer();
+    clock_->noteRecovery();
   });
 }
 
