@@ -55,6 +55,14 @@ TEST_P(Writers, NeverGetAMixedCopyAccepted) {
 INSTANTIATE_TEST_SUITE_P(Layouts, Writers,
                          testing::Values(Striping{1, 100}, Striping{1, 3 * kUnit}, Striping{3, 3 * kUnit}));
 
+TEST(SimfsSource, AskingWhetherServersAnswerWaitsForNoCredit) {
+  VirtualCluster::run(kEmpty, [](VirtualCluster& cluster) {
+    const auto source = sourceOn(cluster);
+    source->throttle().cap(/*requests=*/true, /*bytes=*/false);
+    EXPECT_TRUE(within(100ms, [&] { EXPECT_TRUE(source->answersInPart()); }));
+  });
+}
+
 TEST(SimfsSource, ADataServerThatIsSlowForAWhileCostsLittleMoreThanItsFloor) {
   static constexpr uint64_t kChunk = 4 * kMiB;
   static constexpr uint64_t kChunks = 64;

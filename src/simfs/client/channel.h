@@ -35,6 +35,8 @@ class Channel {
     meter_ = meter;
   }
   void holdTo(Window& window) { window_ = &window; }
+  // Asks on a connection of its own, where no queue, cap or window is in the way.
+  bool isAlive() const;
 
   // Sends one request, and waits. `reply` must own its bytes.
   template <typename Request, typename Reply>
@@ -91,8 +93,6 @@ class Channel {
   void converse();
   // Returns the server's life, or 0 if it is of a release that does not tell.
   uint64_t greet(Stream& stream, MessageReader& reader) const;
-  // On a connection of its own, where no queue is in the way.
-  bool isAlive() const;
   void failAll(const std::exception_ptr& failure);
   void refuseUntilAlive(const std::exception_ptr& failure);
   void sendRequests(Stream& stream);
