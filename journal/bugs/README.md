@@ -206,6 +206,9 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A run that the ledger had forgotten was said to have ended](engine/a-forgotten-run-said-to-have-ended.md)
 - [A joiner's dead mount spoiled the run](engine/a-joiners-dead-mount.md)
 - [A lead that nobody else could reach kept its role](engine/a-lead-behind-a-firewall.md)
+- [The lead's role went round behind a frozen server](engine/the-lead-went-round.md)
+- [A restart made one machine's lost link look like a dead server](engine/witnesses-of-an-outage-that-was-over.md)
+- [A cap hid that a server was down](engine/a-cap-hid-a-dead-server.md)
 - [A long call was taken for a hung one](engine/a-long-call-taken-for-a-hung-one.md)
 - [A new lead missed a commit that the ledger had lost](engine/a-new-lead-missed-a-lost-commit.md)
 - [A run was announced before it had a resume point](engine/a-run-had-no-first-resume-point.md)
@@ -471,6 +474,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [`~/` and several lines in a configuration file](commands/shell-habits-in-a-configuration.md)
 - [A closed pipe, and SIGTERM to all](commands/signals-and-pipes.md)
 - [One function runs the site's commands](commands/site-commands.md)
+- [Sources that waited kept a sound one from starting](commands/waiting-sources-kept-their-places.md)
+- [Open: servers that return in turn](commands/servers-that-return-in-turn.md)
 - [The Slurm example on a real Slurm](commands/the-slurm-example.md)
 - [Summaries and `status` tell the truth](commands/true-counts.md)
 - [Two false sentences of `erase` and `diff`](commands/two-false-sentences.md)

@@ -35,6 +35,11 @@ Duration patienceAtStart(const std::string& stop_at) {
   return stop_at.empty() ? kPatienceWithoutDeadline : timeUntil(stop_at);
 }
 
+std::function<void(const std::function<void()>&)>& aroundWaits() {
+  static std::function<void(const std::function<void()>&)> around;
+  return around;
+}
+
 void outwaitServers(Session& session, Duration patience, const std::function<void()>& start,
                     const std::function<bool()>& may_repeat) {
   const Instant end = now() + patience;
@@ -58,9 +63,9 @@ void outwaitServers(Session& session, Duration patience, const std::function<voi
       sleepFor(kPause);
       persist([&] { session.access(); }, note);
     };
+    const auto wait = [&] { aroundWaits() ? aroundWaits()(await_store) : await_store(); };
     bool is_back = false;
-    const auto stopped =
-        unlessStopped(session, "", 0s, [&] { is_back = now() < end && within(end - now(), await_store); });
+    const auto stopped = unlessStopped(session, "", 0s, [&] { is_back = now() < end && within(end - now(), wait); });
     if (!is_back) fail(Fault::kUnavailable, "{}: {}", stopped.value_or("waited in vain"), failure);
   }
 }

@@ -15,4 +15,7 @@ void outwaitServers(
     Session& session, Duration patience, const std::function<void()>& start,
     const std::function<bool()>& may_repeat = [] { return true; });
 
+// If set, it runs each wait between two tries, and may prolong it. A source among many gives up its place meanwhile.
+std::function<void(const std::function<void()>& wait)>& aroundWaits();
+
 }  // namespace sheaf

@@ -38,6 +38,19 @@ struct Launch {
 struct Order {
   unsigned cores = 0;
   bool interrupts = false;
+  uint64_t returns = 0;  // how often it has got a place again
+};
+
+// What a source's process may say before its exit code. It needs no place while it waits for a server.
+constexpr char kLeavesPlace = 'L';
+constexpr char kWantsPlace = 'W';
+
+// A source that has a process.
+struct Started {
+  Duration quick_for{};
+  std::optional<Instant> long_from;  // while it has a place
+  std::optional<Instant> asked_at;   // while it wants one again
+  uint64_t returns = 0;
 };
 
 const Action& configureAlone(CommandLine& command_line, const std::vector<std::string>& arguments,
@@ -56,8 +69,11 @@ class SideBySide {
 
   Exit run(const std::vector<SideSource>& sources) {
     const Interruption interruption;
-    Group interrupt;
-    interrupt.spawn([this] {
+    Group watchers;
+    watchers.spawn([this] {
+      for (;; changed_.waitFor(kHeartbeat)) readmit();
+    });
+    watchers.spawn([this] {
       Interruption::wait();
       session_.stop_requested = true;
       changed_.notifyAll();
@@ -75,11 +91,12 @@ class SideBySide {
         continue;
       }
       const Duration night = source.stop_at.empty() ? Duration::max() : lengthOfNight(source.stop_at);
-      const auto place = long_from_.insert(long_from_.end(), now() + std::min(kLongSource, night / 8));
-      processes.spawn([this, &source, place] {
-        const Exit exit = attend(source.name);
+      const Duration quick_for = std::min(kLongSource, night / 8);
+      const auto started = started_.insert(started_.end(), {quick_for, now() + quick_for});
+      processes.spawn([this, &source, started] {
+        const Exit exit = attend(source.name, *started);
         worst_ = worseOf(worst_, exit);
-        long_from_.erase(place);
+        started_.erase(started);
         changed_.notifyAll();
       });
     }
@@ -90,16 +107,39 @@ class SideBySide {
 
  private:
   bool hasRoom() const {
-    const auto quick = std::ranges::count_if(long_from_, [](Instant time) { return now() < time; });
-    return std::cmp_less(quick, at_once_) && long_from_.size() < kMostWithLongOnes * at_once_;
+    const auto placed = std::ranges::count_if(started_, [](const Started& each) { return each.long_from.has_value(); });
+    const auto quick = std::ranges::count_if(started_, [](const Started& each) { return each.long_from > now(); });
+    return std::cmp_less(quick, at_once_) && std::cmp_less(placed, kMostWithLongOnes * at_once_);
+  }
+
+  // Those that try again go in turn, after all that have not tried yet.
+  void readmit() {
+    while (waiting_ == 0 && hasRoom()) {
+      const auto next = std::ranges::min_element(
+          started_, {}, [](const Started& each) { return each.asked_at.value_or(Instant::max()); });
+      if (next == started_.end() || !next->asked_at) return;
+      next->asked_at.reset();
+      next->long_from = now() + next->quick_for;
+      ++next->returns;
+      changed_.notifyAll();
+    }
+  }
+
+  Exit awaitExit(Stream& stream, Started& started) {
+    for (char word = 0;; changed_.notifyAll()) {
+      stream.readExactly(&word, 1);
+      if (word != kLeavesPlace && word != kWantsPlace) return static_cast<Exit>(word);
+      started.long_from.reset();
+      if (word == kWantsPlace) started.asked_at = now();
+    }
   }
 
   unsigned shareOfCores() const {
-    const size_t sharing = std::max(long_from_.size(), std::min(at_once_, long_from_.size() + waiting_));
+    const size_t sharing = std::max(started_.size(), std::min(at_once_, started_.size() + waiting_));
     return (cores_ + sharing - 1) / sharing;
   }
 
-  Exit attend(const std::string& source) {
+  Exit attend(const std::string& source, Started& started) {
     std::array<int, 2> ends{};
     if (::pipe2(ends.data(), O_CLOEXEC) != 0) failSystem("cannot make a pipe");
     const Descriptor output(ends[0]);
@@ -109,9 +149,9 @@ class SideBySide {
     try {
       const std::unique_ptr<Process> process = spawnSelf({"source", source}, Descriptor(ends[1]));
       // What it has started may hang in the kernel, and keep the pipe open.
-      race({[&] { process->stream().readExactly(reinterpret_cast<char*>(&exit), 1); },
+      race({[&] { exit = awaitExit(process->stream(), started); },
             [&] {
-              tolerate(Fault::kUnavailable, [&] { sendOrders(source, process->stream()); });
+              tolerate(Fault::kUnavailable, [&] { sendOrders(source, process->stream(), started); });
               Signal().wait();
             },
             [&] {
@@ -143,14 +183,16 @@ class SideBySide {
     }
   }
 
-  void sendOrders(const std::string& source, Stream& stream) {
+  void sendOrders(const std::string& source, Stream& stream, const Started& started) {
     FrameStream frames(stream);
     Order order{shareOfCores()};
     frames.send(encode(
         Launch{session_.arguments, session_.configuration, session_.unlocked(), nightStart(), source, order.cores}));
     while (!order.interrupts) {
-      changed_.await([&] { return session_.stop_requested || shareOfCores() > order.cores; });
-      frames.send(encode(order = {shareOfCores(), session_.stop_requested}));
+      changed_.await(
+          [&] { return session_.stop_requested || shareOfCores() > order.cores || started.returns > order.returns; });
+      order = {std::max(order.cores, shareOfCores()), session_.stop_requested, started.returns};
+      frames.send(encode(order));
     }
   }
 
@@ -171,7 +213,7 @@ class SideBySide {
   const unsigned cores_ = usableCores();
   const size_t at_once_ = std::max<size_t>(kLeastAtOnce, cores_ / 2);
   size_t waiting_ = 0;
-  std::list<Instant> long_from_;  // of each that is at work
+  std::list<Started> started_;
   Exit worst_ = Exit::kComplete;
   Signal changed_;
 };
@@ -215,12 +257,25 @@ Exit runSourceProcess(Session& session) {
   nightStart() = launch.start;
   prefixWarnings(launch.source);
   HangGuard::beforeEnd([] { tellParent(static_cast<char>(Exit::kIncomplete)); });
+  Order order;
+  bool is_orphan = false;
+  Signal ordered;
+  aroundWaits() = [&](const std::function<void()>& wait) {
+    tellParent(kLeavesPlace);
+    wait();
+    const uint64_t returns = order.returns;
+    tellParent(kWantsPlace);
+    ordered.await([&] { return order.returns > returns || is_orphan; });
+  };
   Group orders;
   orders.spawn([&] {
-    for (Order order; tolerate(Fault::kUnavailable, [&] { order = decode<Order>(frames.receive().record); });) {
+    while (tolerate(Fault::kUnavailable, [&] { order = decode<Order>(frames.receive().record); })) {
       session.cores = order.cores;
       if (order.interrupts) std::raise(SIGINT);
+      ordered.notifyAll();
     }
+    is_orphan = true;
+    ordered.notifyAll();
   });
   const Exit exit = runAlone(session, launch);
   std::fflush(stdout);

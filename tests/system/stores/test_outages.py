@@ -2,6 +2,7 @@
 A backup first waits for what it has reached before."""
 
 import os
+import signal
 
 import pytest
 
@@ -152,6 +153,42 @@ def test_a_source_that_is_away_is_awaited_beside_the_others(owned, repo, tmp_pat
     await_warning(backup)
     simfs("up", source.folder)
     assert [line["verdict"] for line in backup.wait().lines("summary")] == ["complete"] * 2
+
+
+@hurried
+def test_sources_that_wait_leave_their_places_to_a_sound_one(owned, repo, tmp_path):
+    """On up to 16 cores, 32 have a place."""
+    source = owned(Simfs, "--files", 1, "--sizes", "tiny", "--mds", 1, "--oss", 1)
+    near = write(tmp_path / "tree/file").parent
+    tables = "".join(f'[[source]]\nname = "far{number}"\npath = "{source}"\n' for number in range(32))
+    config = ("--config", write(tmp_path / "sheaf.toml", tables.encode()), "--jobs", 1, "--walkers", 1)
+    repo("backup", *config)
+    write(tmp_path / "sheaf.toml", f'{tables}[[source]]\nname = "near"\npath = "{near}"\n'.encode())
+    repo("backup", "near", *config)
+    simfs("down", source.folder)
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:16]))
+    backup = repo.start("backup", *config, prefix=("taskset", "-c", cores))
+    assert backup.wait_for("summary")["source"] == "near"
+    backup.process.send_signal(signal.SIGINT)
+    backup.wait(code=4)
+
+
+@hurried
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the night begins with the first server that returns")
+def test_a_night_that_waits_for_its_source_waits_for_the_last_server(owned, repo, hurried_clock):
+    source = owned(Simfs, "--files", 20, "--sizes", "tiny", "--mds", 2, "--oss", 1)
+    repo.backup(source, *SMALL)
+    simfs("down", source.folder)
+    backup = repo.start("backup", source, *SMALL, "--stop-at", "8h")
+    await_warning(backup)
+    backup.process.send_signal(signal.SIGSTOP)
+    simfs("up", source.folder)
+    simfs("down", source.folder, "mds1")
+    backup.process.send_signal(signal.SIGCONT)
+    late = hurried_clock.now() + 600
+    wait_until(lambda: not backup.running() or hurried_clock.now() > late, "ten minutes")
+    simfs("up", source.folder)
+    assert backup.wait(code=None).code == 0
 
 
 @hurried
