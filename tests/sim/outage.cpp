@@ -50,6 +50,7 @@ void loseServer(Simulation& simulation, Duration delay = {}, Duration extra = {}
   if (back_up() == Verdict::kComplete) return;
   ++world.seen["server given up"];
   const Duration length = now() - began;
+  if (length > kPatience + kSlack) ++world.seen["long wait"];
   if (length < kPatience || length > kPatience + kSlack + extra)
     fail(Fault::kFailed, "the night took {:.0f} s, with a patience of {} s", toSeconds(length), kPatience / 1s);
 }
@@ -110,7 +111,7 @@ void outageWorkload(Simulation& simulation) { loseServer(simulation); }
 
 void frozenServerWorkload(Simulation& simulation) {
   constexpr Duration kTry = 4s;
-  simulation.cluster.machines = static_cast<Node>(simulation.world.between(12, 16));
+  simulation.cluster.machines = static_cast<Node>(simulation.world.between(16, 18));
   simulation.cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
   loseServer(simulation, kTry, simulation.cluster.machines * (kTry + kRollCall));
 }

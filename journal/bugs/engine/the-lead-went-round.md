@@ -8,6 +8,6 @@
 
 **Fix.** The election no longer asks who is benched. A machine that has found the source silent stands aside while another has yet to try, whatever has answered since.
 
-**Cost.** If the lead dies then, and those that have not tried die with it, the next takes 3 s longer. The role still visits each machine once, so the night takes 40 s or about 5 s a machine, whichever is more: 71 s with 12.
+**Cost.** If the lead dies then, and those that have not tried die with it, the next takes 3 s longer. The role still visits each machine once, so the night takes 40 s or about 5 s a machine, whichever is more: 71 s with 12. That stays open (`Simulator.TheWaitForAFrozenServerDoesNotGrowWithTheMachines`).
 
 **Test.** `simulate frozen-server`, where a call takes 4 s to fail. Its first four seeds took 184 to 350 s without the fix. Its first form also delayed the question whether the rest of the source answers, and a third of its seeds never ended, with the fix or without.
