@@ -16,7 +16,7 @@ class RestoreScene {
 
  private:
   RestoreParameters prepared(const RestoreParameters& asked);
-  void drawPowerCuts();
+  void drawPowerCuts(bool replaces);
 
   World& world_;
   Cluster& cluster_;
