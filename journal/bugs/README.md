@@ -297,6 +297,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A live `diff` called a rewritten file "only attributes"](restores/a-link-hid-other-contents.md)
 - [On bindfs a stopped restore took its own directory for a user's](restores/a-mkdir-without-the-sticky-bit.md)
 - [A restore exited with 0 over wrong bytes, after a power cut of the target's server](restores/a-power-cut-of-the-targets-server.md)
+- [A power cut of the target's server still dropped ACLs, failed a file and made a restore spin](restores/what-the-mend-of-power-cuts-left.md)
+- [A restore's dry run ignored --max-rate](restores/a-dry-run-ignored-max-rate.md)
 - [The veil had weakened a promise, and a shorter manual had weakened more](restores/the-veil-and-a-weaker-promise.md)
 - [A restore blamed files for its machine, entered `.snap`, and tripped over its own work](restores/trouble-that-was-not-a-files.md)
 - [A repair took forged contents for small files](restores/a-repair-took-forged-small-files.md)

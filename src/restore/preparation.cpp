@@ -6,6 +6,7 @@
 #include "browse/lost.h"
 #include "model/rights.h"
 #include "restore/entering.h"
+#include "restore/sound_target.h"
 #include "restore/worker.h"
 #include "target/xattrs.h"
 
@@ -212,9 +213,7 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
   });
 }
 
-}  // namespace
-
-void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
+void prepareWithRoom(Repository& repository, Target& target, RestoreParameters& parameters) {
   const RestoreParameters asked = parameters;
   if (tolerate(Fault::kNoSpace, [&] { prepareAttempt(repository, target, parameters); })) return;
   restoring::insist(parameters, "remove old temporary files from",
@@ -222,10 +221,18 @@ void prepareTarget(Repository& repository, Target& target, RestoreParameters& pa
   prepareAttempt(repository, target, parameters = asked);
 }
 
+}  // namespace
+
+void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
+  restoring::onSoundTarget([&] { prepareWithRoom(repository, target, parameters); }, [&] { target.sync(); });
+}
+
 void removeEarlierStaging(Target& target, const RestoreParameters& parameters) {
-  restoring::insist(parameters, "remove old temporary files from", [&] {
+  const auto remove = [&] {
     restoring::stagingOf(target, parameters).removeOtherAttempts(parameters.veil.id ? treeInVeil(parameters) : "");
-  });
+  };
+  restoring::onSoundTarget([&] { restoring::insist(parameters, "remove old temporary files from", remove); },
+                           [&] { target.sync(); });
 }
 
 }  // namespace sheaf

@@ -202,7 +202,10 @@ class Preview {
     const Overwrite rule = ruleFor(in, name, occupant, found);
     if (decideOnFile(rule, saved, found, evidence) == Decision::kCompare) {
       Span all{0, saved.size};
-      const auto admit = [](uint64_t /*bytes*/) { return Budget::Lease(); };
+      const auto admit = [this](uint64_t bytes) {
+        target_->throttle().take(kByteMeter, bytes);
+        return Budget::Lease();
+      };
       try {
         evidence.contents = compareContents({snapshot_, contents_, id, record, admit}, occupant, all);
       } catch (const Offline& offline) {

@@ -4,9 +4,11 @@
 #include <xxhash.h>
 
 #include <charconv>
+#include <set>
 
 #include "base/codec.h"
 #include "base/retry.h"
+#include "base/warnings.h"
 #include "restore/entering.h"
 #include "restore/limbo.h"
 #include "restore/worker.h"
@@ -20,6 +22,8 @@ constexpr size_t kRemovedAtOnce = 1024;
 constexpr int kMaxDepth = 3;
 // A late process can only put things in as fast as they are taken out.
 constexpr int kMaxRounds = 1'000'000;
+// A name that is listed so often, and has no object, is not just being removed by another process.
+constexpr int kMaxIdleRounds = 4;
 // Far less than it takes to lose one's work to another.
 constexpr Duration kLookLasts = 100ms;
 
@@ -192,28 +196,40 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): at most kMaxDepth deep
-void Staging::removeTree(TargetObject& parent, ByteView name, Removal removal) {
-  if (const std::optional<LimboName> limbo = removal.has_limbo ? LimboName::named(name) : std::nullopt)
-    return void(limbo->settle(target_, parent, name, removal.home));
+bool Staging::removeTree(TargetObject& parent, ByteView name, Removal removal) {
+  if (const std::optional<LimboName> limbo = removal.has_limbo ? LimboName::named(name) : std::nullopt) {
+    limbo->settle(target_, parent, name, removal.home);
+    return true;
+  }
+  std::set<Bytes, std::less<>> staying;
+  std::vector<Bytes> listed_before;
+  int idle_rounds = 0;
   for (int round = 0; round < kMaxRounds; ++round) {
     int error = parent.remove(name, FileType::kRegular);
     if (error == EISDIR || error == EPERM) error = parent.remove(name, FileType::kDirectory);
-    if (error == 0 || isGone(error)) return;
+    if (error == 0 || isGone(error)) return true;
     if (error != ENOTEMPTY && error != EEXIST) throw TargetError{error};
     if (removal.depth >= kMaxDepth) {
       error = parent.move(name, *removal.outermost, freshName(), TargetObject::IfTaken::kFail);
-      return requireSuccess(isGone(error) ? 0 : error);
+      requireSuccess(isGone(error) ? 0 : error);
+      return true;
     }
+    if (!staying.empty() && listed_before.empty()) return false;
     unlessGone([&] {
       const std::unique_ptr<TargetObject> directory = requireOwn(parent.lookUp(name));
       std::vector<Bytes> names;
       directory->list([&](ByteView each) {
-        names.emplace_back(each);
+        if (!staying.contains(each)) names.emplace_back(each);
         return names.size() < kRemovedAtOnce;
       });
+      idle_rounds = names == listed_before ? idle_rounds + 1 : 0;
+      listed_before = names;
       Removal below = removal;
       if (below.depth++ == 1) below.outermost = directory.get();
-      parallelFor(names.size(), target_.habits().width, [&](size_t i) { removeTree(*directory, names[i], below); });
+      parallelFor(names.size(), target_.habits().width, [&](size_t i) {
+        const bool dangles = idle_rounds >= kMaxIdleRounds && !directory->lookUp(names[i]);
+        if (dangles || !removeTree(*directory, names[i], below)) staying.insert(names[i]);
+      });
     });
   }
   throw TargetError{ENOTEMPTY};
@@ -230,7 +246,11 @@ void Staging::removeAreas(const std::function<bool(ByteView)>& doomed) {
       return true;
     });
     parallelFor(names.size(), target_.habits().width, [&](size_t i) {
-      removeTree(*top, names[i], {.has_limbo = names[i].ends_with("-files") || names[i].ends_with("-links")});
+      if (removeTree(*top, names[i], {.has_limbo = names[i].ends_with("-files") || names[i].ends_with("-links")}))
+        return;
+      // Late processes must find their area gone.
+      top->move(names[i], *top, "damaged-" + randomName(), TargetObject::IfTaken::kFail);
+      warnUser(top_name_ + " in the target holds names without objects. Remove it once the filesystem is repaired");
     });
     const int error = root->remove(top_name_, FileType::kDirectory);
     if (error == 0) return restoreTime(*root, mtime);

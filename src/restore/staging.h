@@ -193,7 +193,8 @@ class Staging {
     TargetObject* outermost = nullptr;  // takes what lies too deep
     int depth = 1;
   };
-  void removeTree(TargetObject& parent, ByteView name, Removal removal);
+  // False if it stays, since it holds a name without an object, which only a repair of the filesystem can remove.
+  bool removeTree(TargetObject& parent, ByteView name, Removal removal);
   void removeAreas(const std::function<bool(ByteView)>& doomed);
   void restoreTime(TargetObject& root, Time mtime) const;
 

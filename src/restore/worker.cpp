@@ -7,6 +7,7 @@
 
 #include "base/retry.h"
 #include "restore/awaiting.h"
+#include "restore/sound_target.h"
 
 namespace sheaf::restoring {
 namespace {
@@ -26,7 +27,7 @@ class RestoreWorker final : public Worker {
   void run(const Task& task, Step& step) override {
     const absl::Cleanup forget = [&] { context_.awaited.erase(&step); };
     requireAtLocation(context_.parameters, context_.target);
-    dispatchOnSoundTarget(task, step);
+    onSoundTarget([&] { dispatchWithRoom(task, step); }, [this] { sync(); });
     const auto awaited = context_.awaited.find(&step);
     if (awaited == context_.awaited.end()) return;
     // As if its walker had died.
@@ -39,23 +40,6 @@ class RestoreWorker final : public Worker {
   }
 
  private:
-  // A target that has lost changes gives any answer, so that is the failure to tell of.
-  void dispatchOnSoundTarget(const Task& task, Step& step) {
-    std::exception_ptr failure;
-    try {
-      return dispatchWithRoom(task, step);
-    } catch (const Error& error) {
-      if (error.fault() == Fault::kUnavailable) throw;
-      failure = std::current_exception();
-    }
-    try {
-      sync();
-    } catch (const Error& error) {
-      if (error.fault() == Fault::kUnavailable) throw;
-    }
-    std::rethrow_exception(failure);
-  }
-
   void dispatchWithRoom(const Task& task, Step& step) {
     for (std::optional<Error> full;;) {
       try {

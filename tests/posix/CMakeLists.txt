@@ -1,7 +1,7 @@
 sheaf_test(posix sheaf_target)
 
 # The whole-system tests preload these into `sheaf`.
-foreach(name listing_faults stale_handles as_lustre as_parallel_fs old_ctimes other_machine)
+foreach(name listing_faults lost_writes stale_handles as_lustre as_parallel_fs old_ctimes other_machine)
   add_library(${name} MODULE preload/${name}.cpp)
   set_target_properties(${name} PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
   target_compile_options(${name} PRIVATE -fno-sanitize=all)

@@ -231,7 +231,9 @@ class MemoryTarget final : public Target {
       target_.before_call();
       const Object* self = find(handle_.id);
       if (self == nullptr || !self->children.contains(name)) return ENOENT;
-      if (!find(self->children.find(name)->second)->children.empty()) return ENOTEMPTY;
+      const Object* named = find(self->children.find(name)->second);
+      if (named == nullptr) return ENOENT;
+      if (!named->children.empty()) return ENOTEMPTY;
       target_.erase(handle_.id, name);
       return 0;
     }

@@ -30,6 +30,26 @@ class PowerCutScene {
     expectEqual(kRoot, *target->open(target->root(), FileType::kDirectory));
   }
 
+  // Directories that still have the mode that a restore makes them with.
+  int unfinished() {
+    const std::unique_ptr<Target> target = open();
+    int count = 0;
+    std::unique_ptr<TargetObject> directory = target->open(target->root(), FileType::kDirectory);
+    for (const char* name : {"top", "d"}) {
+      if (directory) directory = directory->lookUp(name);
+      if (directory && directory->status().mode == 01700) ++count;
+    }
+    return count;
+  }
+
+  void prepare(Target& target) {
+    RestoreParameters parameters{.snapshot = scene_.info};
+    parameters.places.top = kRoot;
+    prepareTarget(scene_.site.repository, target, parameters);
+  }
+
+  std::function<void(const std::string& stage)> before_stage = [](const std::string&) {};
+
  private:
   std::unique_ptr<Target> open() { return openSimfsTarget({"simfs://mds0:1"}, std::nullopt, cluster_); }
 
@@ -44,8 +64,10 @@ class PowerCutScene {
     const std::shared_ptr<Target> target = open();
     prepareTarget(repository, *target, parameters);
     removeEarlierStaging(*target, parameters);
-    const auto program = makeRestoreProgram(repository, parameters, services, [&] { return open(); });
-    runLocally(*program, selection.startStage(), services, *scratch);
+    Repeating program(makeRestoreProgram(repository, parameters, services, [&] { return open(); }));
+    program.repeats_tasks = false;
+    program.before_stage = std::ref(before_stage);
+    runLocally(program, selection.startStage(), services, *scratch);
   }
 
   void expectEqual(ObjectId id, TargetObject& copy) {
@@ -73,6 +95,12 @@ class PowerCutScene {
   Scene scene_;
 };
 
+void awaitGrowth(const std::filesystem::path& journal, uint64_t times) {
+  for (uint64_t passed = 0; passed < times; ++passed) {
+    for (const auto size = file_size(journal); file_size(journal) == size;) sleepFor(100us);
+  }
+}
+
 // The parameter is the server. The cut comes when its journal has grown so many times.
 class TargetPowerCut : public testing::TestWithParam<size_t> {};
 
@@ -84,9 +112,7 @@ TEST_P(TargetPowerCut, AfterAnyChangeLeavesTheRestoreIdentical) {
       PowerCutScene scene(cluster, step);
       Group cut;
       cut.spawn([&, journal = cluster.journal(GetParam())] {
-        for (uint64_t passed = 0; passed <= step; ++passed) {
-          for (const auto size = file_size(journal); file_size(journal) == size;) sleepFor(100us);
-        }
+        awaitGrowth(journal, step + 1);
         was_cut = true;
         cluster.cutPower(GetParam());
       });
@@ -101,6 +127,83 @@ TEST_P(TargetPowerCut, AfterAnyChangeLeavesTheRestoreIdentical) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Server, TargetPowerCut, testing::Values(0, 1));
+
+// The mode would open the directory to its group, since the ACL that was set before it is lost.
+TEST_P(TargetPowerCut, NoChangeIsMadeAfterIt) {
+  simfs::VirtualCluster::run({.metadata_servers = 2, .data_servers = 1}, [](auto& cluster) {
+    const std::unique_ptr<Target> target = openSimfsTarget({"simfs://mds0:1"}, std::nullopt, cluster);
+    const std::unique_ptr<TargetObject> root = target->open(target->root(), FileType::kDirectory);
+    const Attributes closed{.type = FileType::kDirectory, .mode = 0700, .layout = {.directory_stripes = 2}};
+    const std::unique_ptr<TargetObject> directory = root->create("d", closed, {root.get(), "d"});
+    target->sync();
+    directory->adjust({.mark = "lost"});
+    cluster.cutPower(GetParam());
+    if (GetParam() == 1) directory->list([](ByteView) { return true; });
+    EXPECT_THROW(directory->adjust({.mode = 0770}), TargetError);
+    EXPECT_THROW(root->adjust({.mode = 0770}), TargetError);
+    EXPECT_EQ(directory->status().mode, 0700);
+    EXPECT_EQ(faultOf([&] { target->sync(); }), Fault::kUnavailable);
+  });
+}
+
+TEST(TargetLoss, WhileItIsPreparedIsAnOutage) {
+  simfs::VirtualCluster::run({.metadata_servers = 1, .data_servers = 1}, [](auto& cluster) {
+    PowerCutScene scene(cluster, 1);
+    const Attributes made{.type = FileType::kDirectory, .mode = 0755};
+    const std::unique_ptr<Target> target = openSimfsTarget({"simfs://mds0:1/new"}, made, cluster);
+    cluster.cutPower(0);
+    EXPECT_EQ(faultOf([&] { scene.prepare(*target); }), Fault::kUnavailable);
+  });
+}
+
+// As a mount shows it: the name is listed, and every call on it gives ENOENT.
+TEST(TargetLoss, ANameWithoutAnObjectInTheStagingAreaIsLeftThere) {
+  simulate([] {
+    Scene scene;
+    scene.make(kRoot, "file");
+    scene.backUp();
+    int calls = 0;
+    scene.target->before_call = [&] {
+      if (++calls > 20'000) fail(Fault::kFailed, "it goes round");
+    };
+    scene.before_stage = [&, planted = false](Repeating&, const std::string&) mutable {
+      if (std::exchange(planted, true)) return;
+      const Bytes top = scene.namesIn().front();
+      for (const Bytes& area : scene.namesIn({top})) {
+        if (!area.ends_with("-files")) continue;
+        const ObjectId below = scene.target->add(scene.idOf({top, area}), "process", {{.type = FileType::kDirectory}});
+        scene.target->objects.at(below).children["lost"] = {9, 9};
+      }
+    };
+    scene.restore();
+    EXPECT_THAT(scene.remarks, IsEmpty());
+    ASSERT_THAT(scene.namesIn(), ElementsAre(testing::StartsWith(".sheaf-"), "file"));
+    EXPECT_THAT(scene.namesIn({scene.namesIn().front()}), testing::Each(testing::StartsWith("damaged-")));
+  });
+}
+
+// Its mark must not go if its mode and owner were lost, since nothing else tells the next attempt whose it is.
+TEST(TargetLoss, OfOneOfTwoMetadataServersLeavesNoDirectoryUnfinished) {
+  int unfinished = 0;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    simfs::VirtualCluster::run({.seed = seed, .metadata_servers = 2, .data_servers = 1}, [&](auto& cluster) {
+      PowerCutScene scene(cluster, seed);
+      Group cut;
+      scene.before_stage = [&, is_due = true](const std::string& stage) mutable {
+        if (stage != "attributes" || !std::exchange(is_due, false)) return;
+        cut.spawn([&] {
+          awaitGrowth(cluster.journal(seed % 2), 1 + seed / 2 % 2);
+          sleepFor(seed / 4 * 50us);
+          cluster.cutPower(seed % 2);
+        });
+      };
+      EXPECT_LE(scene.restore(), 1);
+      cut.cancel();
+      unfinished += scene.unfinished();
+    });
+  }
+  EXPECT_EQ(unfinished, 0);
+}
 
 }  // namespace
 }  // namespace sheaf

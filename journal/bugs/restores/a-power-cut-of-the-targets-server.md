@@ -17,7 +17,7 @@
 - `fsync` on the mount fails once for whatever had changes at the time. A restore to a mount now exits with 4 after that, and not with 1.
 - A metadata server reserves ids a million at a time, in a file that it syncs first.
 
-**What that brought to light.** With four metadata servers, a cut in the stage `directories` left names whose directories were lost. Three of eight trials ended with 20 to 111 `failed` names, and three never ended, since simfs refused to remove such a name from the staging area. Now it can be removed, or taken by a new directory, and six of six were identical. A real filesystem would mend that by replaying a log. A rename across servers can still be left half made, and its names are then `failed`.
+**What that brought to light.** With four metadata servers, a cut in the stage `directories` left names whose directories were lost. Three of eight trials ended with 20 to 111 `failed` names, and three never ended, since simfs refused to remove such a name from the staging area. Now it can be removed through `simfs://`, or taken by a new directory, and six of six were identical. Through the mount it cannot: see [what this mend left](what-the-mend-of-power-cuts-left.md). A real filesystem would mend that by replaying a log. A rename across servers can still be left half made, and its names are then `failed`.
 
 **Wrong turns.** The life was to be a field of the greeting, but older clients refuse a longer record. It follows the reply to a sync instead, so old and new programs still work together. At first every directory of the mount reported its own loss. A resumed restore then met one after another, and still exited with 4 on its fourth try. Now a directory that is opened later reports it only if nobody has heard yet.
 

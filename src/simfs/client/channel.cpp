@@ -47,6 +47,7 @@ uint64_t Channel::submit(size_t start, Op op, Call call) {
     std::copy_n(calls_.begin(), end_ - oldest_, calls_.begin() + static_cast<ptrdiff_t>(end_ - oldest_));
   }
   call.timed = op >= Op::kLookUp;
+  call.changes = isChange(op);
   call.position = dropped_bytes_ + start;
   call.size = messages_.size() - start;
   callAt(end_) = call;
@@ -171,9 +172,16 @@ void Channel::sendRequests(Stream& stream) {
     sent_at_ = now();
     if (!timed_ && due_again_.empty()) timed_ = {next_to_send_, sent_at_};
     for (out.clear(); left > 0 && unsent() > 0 && out.size() < kSendBytes; --left) {
-      Call& call = callAt(due_again_.empty() ? next_to_send_++ : due_again_.front());
+      const uint64_t number = due_again_.empty() ? next_to_send_++ : due_again_.front();
+      Call& call = callAt(number);
       if (!due_again_.empty()) due_again_.pop_front();
       if (call.size == 0) continue;
+      if (call.changes && options_.changes_in_one_life && options_.lives->ended() > 0) {
+        finish(number, EIO);
+        dropAnswered();
+        timed_.reset();
+        continue;
+      }
       out.append(messages_.data() + (call.position - dropped_bytes_), call.size);
       ++in_flight_;
       call.sent = sent_at_;
@@ -183,7 +191,7 @@ void Channel::sendRequests(Stream& stream) {
       ++in_window_;
     }
     sent_.notifyOne();
-    stream.write(out);
+    if (!out.empty()) stream.write(out);
   }
 }
 

@@ -75,6 +75,7 @@ class Channel {
     uint32_t size = 0;      // 0 once it is answered
     bool timed = false;     // it takes a slot of the server
     bool in_window = false;
+    bool changes = false;
     Instant sent;
   };
   struct Refusals {

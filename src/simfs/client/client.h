@@ -46,6 +46,8 @@ struct ClientOptions {
   Network* network = &tcpNetwork();
   // Once a server is out of reach, calls throw at once until it answers again.
   bool remembers_outages = false;
+  // Once a server is found in another life, changes fail with EIO and are not sent: they may build on lost ones.
+  bool changes_in_one_life = false;
   // It may shorten the patience with a server that is silent. One that refuses connections gets an eighth of it.
   std::function<Duration()> longest_wait = [] { return Duration::max(); };
   // Told of each request that a server has worked on. Servers are counted from the first metadata server.

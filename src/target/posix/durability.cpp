@@ -21,6 +21,21 @@ Node openForSync(const Node& directory) {
                               : Node(checked(::fcntl(directory.fd(), F_DUPFD_CLOEXEC, 0)), O_RDONLY);
 }
 
+// EIO from a file's sync is trouble of the storage, as when a server has lost power, and no fault of that file.
+class FileSyncs {
+ public:
+  void check(int result) {
+    if (result != 0 && errno == EIO) lost_ = true;
+    checked(result);
+  }
+  void requireNoLoss() const {
+    if (lost_) refuseErrno(EIO);
+  }
+
+ private:
+  std::atomic<bool> lost_ = false;
+};
+
 class WholeFilesystem final : public Durability {
  public:
   // On NFS, syncfs(2) says EIO for anybody's write that a quota has refused. So each file answers for itself, which
@@ -28,7 +43,7 @@ class WholeFilesystem final : public Durability {
   explicit WholeFilesystem(bool is_nfs) : is_nfs_(is_nfs) {}
 
   void file(const Node& node) override {
-    if (is_nfs_) checked(::fsync(node.fd()));
+    if (is_nfs_) files_.check(::fsync(node.fd()));
     remember(node);
   }
   void directory(const Node& node, ObjectId /*id*/) override { remember(node); }
@@ -36,6 +51,7 @@ class WholeFilesystem final : public Durability {
   bool syncsEachFile() const override { return false; }
 
   void all() override {
+    files_.requireNoLoss();
     std::unique_lock lock(mutex_);
     if (!any_) return;
     lock.unlock();
@@ -57,6 +73,7 @@ class WholeFilesystem final : public Durability {
   }
 
   bool is_nfs_;
+  FileSyncs files_;
   std::mutex mutex_;
   Node any_;  // set once
   std::mutex syncing_;
@@ -66,7 +83,7 @@ class WholeFilesystem final : public Durability {
 
 class EachObject final : public Durability {
  public:
-  void file(const Node& node) override { sync(node); }
+  void file(const Node& node) override { files_.check(sync(node)); }
 
   void directory(const Node& node, ObjectId id) override {
     std::unique_lock lock(mutex_);
@@ -80,10 +97,11 @@ class EachObject final : public Durability {
     }
     lock.unlock();
     all();
-    sync(opened);
+    checked(sync(opened));
   }
 
   void all() override {
+    files_.requireNoLoss();
     // A caller must also wait for the directories that another has taken out.
     const std::lock_guard turn(syncing_);
     std::unique_lock lock(mutex_);
@@ -91,7 +109,7 @@ class EachObject final : public Durability {
     lock.unlock();
     for (const auto& [id, node] : changed) {
       try {
-        sync(node);
+        checked(sync(node));
       } catch (const Refusal& refusal) {
         // A staging directory may have been removed since.
         if (refusal.outcome.error != ENOENT && refusal.outcome.error != ESTALE) error_ = refusal.outcome.error;
@@ -103,10 +121,9 @@ class EachObject final : public Durability {
 
  private:
   // EINVAL: the filesystem has no such call for this kind of object.
-  static void sync(const Node& node) {
-    if (::fsync(node.fd()) != 0 && errno != EINVAL) refuseErrno();
-  }
+  static int sync(const Node& node) { return ::fsync(node.fd()) == 0 || errno == EINVAL ? 0 : -1; }
 
+  FileSyncs files_;
   std::mutex syncing_;
   int error_ = 0;
   std::mutex mutex_;
@@ -117,7 +134,7 @@ class EachObject final : public Durability {
 class LustreServers final : public Durability {
  public:
   void file(const Node& node) override {
-    checked(::fdatasync(node.fd()));
+    files_.check(::fdatasync(node.fd()));
     changed_ = true;
   }
 
@@ -129,6 +146,7 @@ class LustreServers final : public Durability {
   }
 
   void all() override {
+    files_.requireNoLoss();
     const std::lock_guard turn(syncing_);
     std::unique_lock lock(mutex_);
     if (!commits_.isOpen() || !changed_.exchange(false)) return;
@@ -140,6 +158,7 @@ class LustreServers final : public Durability {
   }
 
  private:
+  FileSyncs files_;
   std::atomic<bool> changed_ = false;
   std::mutex syncing_;
   std::mutex mutex_;
