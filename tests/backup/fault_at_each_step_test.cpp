@@ -103,6 +103,76 @@ TEST(FaultAtEachStep, ASnapshotIsNotCompleteOverDamageThatWasReportedBeforeItsLa
   }
 }
 
+// A run that is stopped at a row, and resumed by another process after a fault.
+class ResumedRun : public ForwardingProgram {
+ public:
+  ResumedRun(MemorySite& site, std::string_view row, std::function<void(const std::string& run)> fault)
+      : site_(site), row_(row), fault_(std::move(fault)) {}
+
+  void advance(Stage& stage) override {
+    const StageCursor cursor = stage.state.empty() ? StageCursor{} : decode<BackupState>(stage.state).cursor;
+    if (!resumed && cursor.row == row_ && cursor.planned) {
+      fault_(services->run);
+      resumed = makeBackup(site_.repository, *source_, site_.parameters, *services);
+      backup = resumed.get();
+    }
+    audits += cursor.row == "seal/audit" && cursor.planned ? 1 : 0;
+    backup->advance(stage);
+  }
+
+ private:
+  MemorySite& site_;
+  std::string_view row_;
+  std::function<void(const std::string& run)> fault_;
+  std::unique_ptr<Source> source_ = makeMemorySource(site_.filesystem);
+
+ public:
+  std::unique_ptr<Program> resumed;
+  int audits = 0;
+};
+
+enum class Meanwhile : uint8_t { kNothing, kOlderPacksGo, kOwnPacksGo, kDamageIsReported };
+
+void resumeAt(const char* row, Meanwhile meanwhile, bool has_base) {
+  SCOPED_TRACE(testing::Message() << row << ", fault " << int(meanwhile) << ", base " << has_base);
+  onSite(1, {.large_share = 0.5}, [&](MemorySite& site, MemoryFilesystem& fs) {
+    change(fs, kGrowingMix, 30);
+    std::optional<ObjectId> still = fs.make({kRoot, "still"}, FileType::kRegular);
+    const std::string first = has_base ? backUp(site).info.id : "";
+    for (const auto& [name, id] : fs.find(makeFiles(fs, {kRoot, "new"}, 20))->children) fs.write(id);
+    const Oracle oracle(fs, site.parameters.excludes);
+    site.parameters.started = wallClock();
+    ResumedRun run(site, row, [&](const std::string& own) {
+      if (meanwhile == Meanwhile::kDamageIsReported) {
+        reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(still, std::nullopt); });
+      } else if (meanwhile != Meanwhile::kNothing) {
+        const auto keys = listKeys(*site.store, "packs/" + (meanwhile == Meanwhile::kOwnPacksGo ? own : first) + "/");
+        EXPECT_FALSE(keys.empty());
+        site.store->remove(keys);
+      }
+    });
+    const SnapshotInfo info = run.run(site);
+    EXPECT_TRUE(run.resumed);
+    EXPECT_EQ(run.audits > 1, meanwhile != Meanwhile::kNothing);
+    // The damage is either an error of the snapshot, or mended.
+    if (meanwhile == Meanwhile::kDamageIsReported && info.verdict == Verdict::kPartial) return;
+    EXPECT_EQ(info.verdict, Verdict::kComplete);
+    EXPECT_TRUE(site.repository.damagedFiles(site.parameters.name).empty());
+    EXPECT_EQ(oracle.check(site.repository, info), "");
+  });
+}
+
+TEST(FaultAtEachStep, ARunThatIsResumedAfterItsLastChecksMakesThemAgain) {
+  for (const char* row : {"seal/packs", "seal/older packs", "seal/keep lost", "seal/fold", "seal/twins"}) {
+    for (const Meanwhile meanwhile : {Meanwhile::kNothing, Meanwhile::kOwnPacksGo}) {
+      resumeAt(row, meanwhile, /*has_base=*/false);
+      resumeAt(row, meanwhile, /*has_base=*/true);
+    }
+    resumeAt(row, Meanwhile::kOlderPacksGo, /*has_base=*/true);
+    resumeAt(row, Meanwhile::kDamageIsReported, /*has_base=*/true);
+  }
+}
+
 // A directory is renamed after each stage. The cut loses the records of a write, and may undo all those renames.
 bool cutPower(Scene& scene, size_t step, bool undoes, bool stays_down) {
   MemoryFilesystem& fs = scene.filesystem;

@@ -20,11 +20,16 @@ void withReview(MemorySite& site, const std::function<Counters()>& night) {
   site.parameters.only_reviews = false;
 }
 
-// The last of those one or two.
+// The last of those one or two, with the work of both.
 MemorySite::Night backUpAndReview(MemorySite& site) {
-  MemorySite::Night last;
-  withReview(site, [&] { return (last = site.backUp()).counters; });
-  return last;
+  std::vector<MemorySite::Night> runs;
+  withReview(site, [&] { return runs.emplace_back(site.backUp()).counters; });
+  if (runs.size() == 1) return runs[0];
+  EXPECT_EQ(runs[0].info.mode, BackupMode::kLog);
+  EXPECT_EQ(runs[0].info.verdict, Verdict::kComplete);
+  runs[1].operations += runs[0].operations;
+  for (const auto& [name, amount] : runs[0].counters) runs[1].counters[name] += amount;
+  return runs[1];
 }
 
 MemorySite::Night saveAll(MemorySite& site) {

@@ -192,8 +192,9 @@ class Trial {
       return "partial without an error";
     // A short night may leave its --rescan to the next.
     const bool is_put_off = readHandover(site_.repository.load(night.info)).rescan_progress.put_off;
-    const bool asked = std::exchange(was_put_off_, is_put_off) || site_.parameters.rescan || site_.parameters.full ||
-                       new_rules_ || !site_.filesystem.options.persistent;
+    const bool asked = was_put_off_ || site_.parameters.rescan || site_.parameters.full || new_rules_ ||
+                       !site_.filesystem.options.persistent;
+    was_put_off_ = asked && is_put_off;
     if (number > 0 && gap_share_ == 0 && !lost && !asked && night.info.mode != BackupMode::kLog) {
       return "walked without a gap";
     }

@@ -9,3 +9,5 @@
 **Fix.** After such an answer the lead reads the copies again, and asks again if they have grown. A true gap costs one more listing.
 
 **Test:** `Lustre.WhatAReplacedLeadClearsWhileItsSuccessorOpensTheRunIsNoGap`. The seed draws otherwise by now.
+
+**The second reading.** The pinned seed was an expected failure, and held nothing once the simulator drew otherwise. The test that replaces it stages the race itself, and asks for a night from the log. It is stricter.

@@ -21,10 +21,14 @@
 
 **Costs.** A night with a miss makes two snapshots, and sweeps the stretches with misses twice. The check of the packs and the fold no longer overlap the sweep, and a night whose sweep the deadline cuts does not fold. Each night lists the reports of damage once more. A single file that hangs for ever is no longer named by the rolling rescan: its stretch becomes late, and the snapshots unproved.
 
-**Left.** A run that is stopped between the check of the packs and its publication, in the fold for instance, does not check again when it is resumed. The next night does.
+**A stop is a wait too.** The first fix left a hole, which its author named: a run that was stopped after the check of the packs, in the fold for instance, published a day later without another look. Now each new lead of such a run lists the reports and asks for every object that the snapshot needs. If anything is amiss, the run goes through the audit again. Once it has begun to fill `~lost` or to fold, it starts over instead, since going back from there is what brought the faults above. A first backup does neither, so it keeps its work. The lead asks alone, with one request for each of the run's own bundles; that was not timed at scale. Lives need no second look: the snapshot stores those that it was made in, and the next night compares. `FaultAtEachStep.ARunThatIsResumedAfterItsLastChecksMakesThemAgain` shows it.
+
+**Left.** A run whose last stage the ledger has taken only writes its listing when it is resumed. And a lead that is frozen, and goes on without being replaced, does not look again. The next night does.
 
 **Wrong guess:** that the second run needs no parameter, since it follows at once. After a night of six hours a quarter of a day's share is due again, and taking it would also have shrunk the next night's.
 
 **Tests.** `Stages.NothingWaitsBetweenTheLastChecksAndThePublication`; `FaultAtEachStep.*`, which puts a lost pack, a report, a power cut or a dead server after each stage of a night in turn; `Rolling.TheSecondBackup*`, `WithoutASecondBackup*`, `FilesOfASilentServer*` and `ARunThatGoesOnAfterItsNight*`; `test_rolling_rescan.py`. The seeded nights and the simulator make the second run too.
 
 **Checks that were changed.** The older tests of `Rolling` ask for a miss after the second run. The simulator's `forget` may have overlooked two new snapshots, and not only one. The storms expect exit code 4 with `missed_changes_left`.
+
+**The second reading** of those found one loss of strictness. On a night with a miss, the tests of `Rolling` saw only the second run, so their bounds on requests and on files read no longer held the first. They now count both, and ask that the first is `complete` and from the log. The one second's slack in `oldest_review` is the second run's own start. `forget` is excused only for snapshots that were published while it ran. The storms still refuse exit code 0 for anything but a complete night, and now also with findings left.

@@ -28,3 +28,5 @@
 **Cost.** A greedy run no longer has its full speed in its first few tenths of a second, and neither has a small restore to a network filesystem. On four cores of a crowded machine, in turn, greedy backups of a million tiny files took 7.5 to 9.1 s before and 5.7 to 8.7 s after. With 200,000 files, and other changes in the later build, it was 1.9 to 2.5 s and 2.5 to 3.7 s.
 
 **Tests.** `Window.NeverOpensAsARunBeginsTurnsGreedyOrGetsANewLead` had all 12,048 calls in flight. `Window.AGreedyOneTakesNoQueueOfItsOwnFromASlowSpell`, `test_other_commands_spare_users_too` and `test_a_dry_run_of_a_restore_keeps_to_its_cap_and_its_deadline`.
+
+**The second reading.** The tests of `TaskRunner` have a window of 1,000 where they had an open one, which no longer exists. No bound of theirs has changed. `test_other_commands_spare_users_too` has since got four times the walkers for `verify`, and asks for three short queues in a row under the same limit. It begins to look after 600 requests instead of 400, and shows that the queue becomes short, not that it always is.

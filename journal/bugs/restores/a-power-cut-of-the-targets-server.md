@@ -26,3 +26,5 @@
 **The cost.** One more message for each connection, and one `fdatasync` for each start of a metadata server and each million new objects. After a cut, each walker loses its work since its last report.
 
 **The tests.** `PowerCut` in `simfs_test`, and `test_mount_power_cut.py`. `TargetPowerCut` in `restore_test` cuts a real server's power after each of a restore's changes in turn. `simulate nights` draws cuts of the target before any call.
+
+**The second reading.** The simulator's restore only gained faults. No check was taken out or eased.

@@ -9,3 +9,5 @@
 **Test:** `ReportedDamage.WaitsBehindTheDaysChangesAndIsReadOnce`.
 
 **Open.** `--full` and `--rescan` still scan before they read the log, so a first night that is too short for the scan saves no edits. The next one does. Nights from a list and rescans read damaged files as they meet them. Neither of two ways was built: a plain run first could use up the night and lose the option, and marking all as unseen makes a night from the log of it, which verifies no base and does not count as a full one. `NightsThatGain.AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits` is expected to fail.
+
+**The second reading.** The catch-up trial excused a walk whenever the last snapshot said that a rescan was put off, so it took the backup's word. Now it does so only if the trial had itself given that night a reason to walk.

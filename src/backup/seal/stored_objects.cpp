@@ -1,8 +1,10 @@
 #include "backup/seal/stored_objects.h"
 
+#include "backup/seal/damage.h"
 #include "backup/seal/seal.h"
 #include "base/fiber.h"
 #include "base/retry.h"
+#include "repository/twins.h"
 #include "table/lists.h"
 #include "table/roll.h"
 
@@ -81,6 +83,25 @@ bool hasLostSegment(Repository& repository, const Tables& tables, const std::str
   const auto rescan_progress = [&] { requireOwnObjects(repository.sealer(), roll, allEntries(tables), run); };
   bool found = false;
   return !tolerate(Fault::kDamaged, [&] { found = tolerate(Fault::kNotFound, rescan_progress); }) || !found;
+}
+
+bool hasNewDamageOrLoss(Planner& run) {
+  if (hasUnlistedDamage(run)) return true;
+  NeededObjects needed(run.context, run.stage, run.state);
+  Step found(run.stage.stamp);
+  needed.check({}, found);
+  bool is_lost = std::ranges::count(found.writtenTables(), kGoneTable) > 0;
+  // That passes over the run's own.
+  std::vector<std::pair<std::string, uint64_t>> own;
+  for (Cursor rows = needed.table().scan({}); rows.row(); rows.next()) {
+    const auto size = decode<uint64_t>(rows.row()->value);
+    if (size > 0 && rows.row()->key.find(run.context.services.run) != ByteView::npos)
+      own.emplace_back(rows.row()->key, size);
+  }
+  parallelFor(own.size(), kRequestsAtOnce, [&](size_t i) {
+    if (!isWhole(run.context.repository.store(), own[i].first, own[i].second)) is_lost = true;
+  });
+  return is_lost;
 }
 
 PackChecker::PackChecker(BackupContext& context, const Stage& stage, const BackupState& state, CatalogView& catalog,

@@ -39,6 +39,8 @@ void endFindingLostFiles(Planner& run);
 
 // Of those that the run has written itself.
 bool hasLostSegment(Repository& repository, const Tables& tables, const std::string& run);
+// Since the last checks of reports and packs. The lead asks the store itself.
+bool hasNewDamageOrLoss(Planner& run);
 
 class PackChecker {
  public:
