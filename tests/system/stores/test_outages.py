@@ -30,6 +30,7 @@ def test_commands_that_start_without_their_store(saved, proxy, tmp_path):
     assert wait_all({words[0]: saved.start(*words) for words in commands}) == {words[0]: 4 for words in commands}
 
 
+@hurried  # The command gives that message only a moment.
 def test_a_failure_has_a_reason_though_the_store_sits_on_its_message(owned, minio, etcd, proxy, tmp_path):
     repo = owned(Sheaf, through(proxy), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
     repo("init", "--ledger", etcd.location)
