@@ -53,7 +53,11 @@ class MemoryTarget final : public Target {
     persist();
   }
   std::unique_ptr<TargetObject> open(const Handle& handle, FileType /*type*/) override {
-    return objects.contains(handle.id) ? std::make_unique<Opened>(*this, handle.id) : nullptr;
+    return openFor(handle.id, [] { return 0; });
+  }
+  // `refusal` gives 0, or the errno of each change through that object, and through all that is reached from it.
+  std::unique_ptr<TargetObject> openFor(ObjectId id, const std::function<int()>& refusal) {
+    return objects.contains(id) ? std::make_unique<Opened>(*this, id, refusal) : nullptr;
   }
 
   void persist() { std::tie(synced_, synced_ctimes_, synced_unseen_) = std::tie(objects, ctimes_, replaced_unseen); }
@@ -104,8 +108,8 @@ class MemoryTarget final : public Target {
  private:
   class Opened final : public TargetObject {
    public:
-    Opened(MemoryTarget& target, ObjectId id)
-        : target_(target), handle_{id}, type_(target.objects.at(id).attributes.type) {}
+    Opened(MemoryTarget& target, ObjectId id, std::function<int()> refusal)
+        : target_(target), handle_{id}, type_(target.objects.at(id).attributes.type), refusal_(std::move(refusal)) {}
 
     const Handle& handle() const override { return handle_; }
     FileType type() const override { return type_; }
@@ -115,7 +119,7 @@ class MemoryTarget final : public Target {
     void close() override {}
 
     ReadBack setAttributes(const Attributes& wanted) override {
-      Object& self = reach();
+      Object& self = reachToChange();
       const uint64_t size = self.attributes.size;
       self.attributes = wanted;
       target_.touch(handle_.id);
@@ -125,7 +129,7 @@ class MemoryTarget final : public Target {
     }
 
     void adjust(const Adjustment& change) override {
-      Attributes& now = reach().attributes;
+      Attributes& now = reachToChange().attributes;
       target_.touch(handle_.id);
       now.uid = change.owner.value_or(now.uid);
       now.mode = change.mode.value_or(now.mode);
@@ -150,7 +154,7 @@ class MemoryTarget final : public Target {
     }
 
     void write(const Contents& contents, uint64_t size) override {
-      Object& self = reach();
+      Object& self = reachToChange();
       if (!contents.spans.empty()) requireSuccess(target_.write_error);
       if (!contents.spans.empty() && self.data.empty()) requireSuccess(target_.may_take_room() ? 0 : EDQUOT);
       addData(contents, self.data);
@@ -162,7 +166,7 @@ class MemoryTarget final : public Target {
       const Object& self = reach();
       const auto found = self.children.find(spelling(self, name));
       last_look_ = {Bytes(name), target_.ticks_};
-      return found == self.children.end() ? nullptr : target_.open({found->second}, {});
+      return found == self.children.end() ? nullptr : target_.openFor(found->second, refusal_);
     }
 
     // Like simfs in about half of all restores.
@@ -183,17 +187,18 @@ class MemoryTarget final : public Target {
     }
 
     std::unique_ptr<TargetObject> create(ByteView name, const Attributes& attributes, const Destination& to) override {
-      Object& self = reach();
+      Object& self = reachToChange();
       requireSuccess(to.fence && find(to.fence) == nullptr ? ENOENT : 0);
       if (self.children.contains(spelling(self, name))) return nullptr;
       ++self.attributes.mtime.seconds;
       Attributes made{.type = attributes.type, .mode = attributes.mode};
       if (const auto mark = markOf(attributes)) made.xattrs = {{kUnfinishedMark, *mark}};
-      return target_.open({target_.add(handle_.id, Bytes(name), {made})}, {});
+      return target_.openFor(target_.add(handle_.id, Bytes(name), {made}), refusal_);
     }
 
     int link(TargetObject& file, ByteView name) override {
       Object& self = reach();
+      if (const int error = refusal_()) return error;
       if (target_.link_error != 0) return target_.link_error;
       if (!target_.objects.contains(file.handle().id)) return ENOENT;
       const auto isFile = [&](const auto& child) { return child.second == file.handle().id; };
@@ -206,6 +211,7 @@ class MemoryTarget final : public Target {
 
     int move(ByteView name, TargetObject& directory, ByteView new_name, IfTaken if_taken) override {
       target_.before_call();
+      if (const int error = refusal_()) return error;
       Object* from = find(handle_.id);
       Object* to = find(directory.handle().id);
       if (from == nullptr || to == nullptr || !from->children.contains(name)) return ENOENT;
@@ -229,6 +235,7 @@ class MemoryTarget final : public Target {
 
     int remove(ByteView name, FileType /*type*/) override {
       target_.before_call();
+      if (const int error = refusal_()) return error;
       const Object* self = find(handle_.id);
       if (self == nullptr || !self->children.contains(name)) return ENOENT;
       const Object* named = find(self->children.find(name)->second);
@@ -240,17 +247,19 @@ class MemoryTarget final : public Target {
 
     std::unique_ptr<TargetObject> createBelow(const Attributes& attributes, const Destination& to) override {
       target_.before_call();
+      requireSuccess(refusal_());
       const ObjectId directory = to.directory->handle().id;
       Object* parent = behind(to.fence, directory);
       if (parent == nullptr || parent->children.contains(spelling(*parent, to.name))) return nullptr;
       ++parent->attributes.mtime.seconds;
       const ObjectId id =
           target_.add(directory, Bytes(to.name), {{.type = FileType::kRegular, .mode = attributes.mode}});
-      return target_.open({id}, {});
+      return target_.openFor(id, refusal_);
     }
 
     void removeBelow(ObjectId fence, const Handle& directory, ByteView name) override {
       target_.before_call();
+      if (refusal_() != 0) return;
       const Object* parent = behind(fence, directory.id);
       if (parent != nullptr && parent->children.contains(name) && !isDirectory(parent->children.find(name)->second))
         target_.erase(directory.id, name);
@@ -282,6 +291,12 @@ class MemoryTarget final : public Target {
       return *find(handle_.id);
     }
 
+    Object& reachToChange() const {
+      Object& self = reach();
+      requireSuccess(refusal_());
+      return self;
+    }
+
     Attributes shown(const Object& object) const {
       Attributes attributes = object.attributes;
       attributes.links = object.names;
@@ -301,6 +316,7 @@ class MemoryTarget final : public Target {
     MemoryTarget& target_;
     Handle handle_;
     FileType type_;
+    std::function<int()> refusal_;
     std::pair<Bytes, int64_t> last_look_;
   };
 

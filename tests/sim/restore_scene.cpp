@@ -5,27 +5,30 @@
 namespace sheaf::sim {
 namespace {
 
-// What one process has of the target.
+// What one process has of the target. As on simfs, it makes no change once the metadata server has lost power. It may
+// not meet a data server's new life until it syncs.
 class TargetClient final : public Target {
  public:
-  TargetClient(MemoryTarget& target, const uint64_t& power_cuts)
+  TargetClient(MemoryTarget& target, const PowerCuts& power_cuts)
       : target_(target), power_cuts_(power_cuts), earlier_cuts_(power_cuts) {}
 
   Habits habits() const override { return target_.habits(); }
   Handle root() const override { return target_.root(); }
   Throttle& throttle() override { return target_.throttle(); }
-  std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) override {
-    return target_.open(handle, type);
+  std::unique_ptr<TargetObject> open(const Handle& handle, FileType /*type*/) override {
+    return target_.openFor(handle.id, [&cuts = power_cuts_, earlier = earlier_cuts_.of_metadata] {
+      return cuts.of_metadata == earlier ? 0 : EIO;
+    });
   }
   void sync() override {
     target_.sync();
-    if (power_cuts_ != earlier_cuts_) fail(Fault::kUnavailable, "a server of the target has lost power");
+    if (power_cuts_.all != earlier_cuts_.all) fail(Fault::kUnavailable, "a server of the target has lost power");
   }
 
  private:
   MemoryTarget& target_;
-  const uint64_t& power_cuts_;
-  uint64_t earlier_cuts_;
+  const PowerCuts& power_cuts_;
+  PowerCuts earlier_cuts_;
 };
 
 }  // namespace
@@ -50,15 +53,14 @@ RestoreParameters RestoreScene::prepared(const RestoreParameters& asked) {
 }
 
 // Before any call, its data server or all its servers lose what was not synced, and the machines go on.
-// A restore that replaces is spared the second kind, for an open bug
-// (journal/bugs/restores/a-power-cut-of-the-targets-server.md).
-void RestoreScene::drawPowerCuts(bool replaces) {
+void RestoreScene::drawPowerCuts() {
   const uint64_t calls_between = uint64_t{4} << world_.below(9);
-  target_.before_call = [this, replaces, calls_between, most = world_.below(4)] {
+  target_.before_call = [this, calls_between, most = world_.below(4)] {
     visit(world_, kSource);
-    if (power_cuts_ == most || world_.below(calls_between) > 0) return;
-    ++power_cuts_;
-    const bool only_data = world_.chance(0.5) || replaces;
+    if (power_cuts_.all == most || world_.below(calls_between) > 0) return;
+    ++power_cuts_.all;
+    const bool only_data = world_.chance(0.5);
+    if (!only_data) ++power_cuts_.of_metadata;
     only_data ? target_.loseData() : target_.losePower();
     const char* event = only_data ? "power cut of the target's data" : "power cut of the target";
     world_.trace("FAULT {}", event);
@@ -94,7 +96,7 @@ void RestoreScene::play(const SnapshotInfo& snapshot, Archive& archive, bool is_
     archive.allowRecalls(parameters, target_);
     recalls.spawn([&] { archive.recall(parameters); });
   }
-  drawPowerCuts(/*replaces=*/!target_.how.has_borders);
+  drawPowerCuts();
   Group at_work;
   if (world_.chance(0.5)) at_work.spawn([&] { users.work(); });
   const Run run = cluster_.drive(

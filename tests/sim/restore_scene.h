@@ -6,6 +6,11 @@
 
 namespace sheaf::sim {
 
+struct PowerCuts {
+  uint64_t all = 0;
+  uint64_t of_metadata = 0;
+};
+
 // One restore, to a target of a drawn kind with users at work, which loses power alone or with the rest of the site.
 class RestoreScene {
  public:
@@ -16,13 +21,13 @@ class RestoreScene {
 
  private:
   RestoreParameters prepared(const RestoreParameters& asked);
-  void drawPowerCuts(bool replaces);
+  void drawPowerCuts();
 
   World& world_;
   Cluster& cluster_;
   Signal blackout_;
   MemoryTarget target_;
-  uint64_t power_cuts_ = 0;  // of the target alone
+  PowerCuts power_cuts_;  // of the target alone
 };
 
 }  // namespace sheaf::sim

@@ -212,6 +212,9 @@ TEST(Simulator, ALookupThatIsCutShortMakesNoBlindPlace) {
 // A rescan begins while a metadata server is down, and ends on a healthy night, after directories have changed.
 TEST(Simulator, ARescanThatLackedTheLogMayEndUnproved) { sweep(nightsWorkload, "nights", 1, 71003367); }
 
+// A power cut takes a walker's note on a directory that was there, just before the walker would change that.
+TEST(Simulator, ARestoreInPlaceOutlivesALostNote) { sweep(nightsWorkload, "nights", 1, 5027); }
+
 TEST(Simulator, OnlyARestoreRecallsAndWithinItsWindow) {
   sweepUntilSeen(tapeWorkload, "tape", 40,
                  {"recall", "recall after expiry", "repeated request", "objects pruned", "first copy", "drill"});

@@ -21,10 +21,14 @@
 
 **Wrong turns.** The life was to be a field of the greeting, but older clients refuse a longer record. It follows the reply to a sync instead, so old and new programs still work together. At first every directory of the mount reported its own loss. A resumed restore then met one after another, and still exited with 4 on its fourth try. Now a directory that is opened later reports it only if nobody has heard yet.
 
-**Still open.** In 1 of 300 seeds of `simulate nights`, a restore with `--overwrite` over existing names left a directory with another mode and time, after two cuts that lost names. The likely cause, not traced: a walker goes on making changes until its next sync, so one can land whose note the cut has taken. Its successor then takes that for a user's. The mend would be to refuse a process's changes from the moment that it meets another life. Until then, the simulator cuts only the data of such a target.
+**What the simulator found then.** In 1 of 300 seeds of `simulate nights` (5027), a restore with `--overwrite` left a directory that had been there with its old mode and another time. A walker notes such a directory in the staging area before it changes it. The trace shows the cuts taking the walker's notes, and the walker making a name in that directory 3 ms later, since only its next sync failed. So its successor took the change for a user's. The mend is that of [the lost ACLs](what-the-mend-of-power-cuts-left.md): a process makes no change once it has met a new life. The simulator's target now refuses likewise after a loss of names. After a loss of data alone it still lets a process go on until its sync, as one does that has not called that server. With the same build the seed fails without the refusal, and passes with it.
+
+A wrong turn: for a short while the simulator drew no loss of names for such restores, which only hid the failure. The full draw is back.
+
+**Not shown.** The simulator's target has one metadata server. With several, a note could be lost on one while the change that follows it stays on another, since no sync lies between them. A trial with two servers in one process, two directories that were there, and a cut after each write to either journal did not show that. Nor does the refusal hold through a mount.
 
 **The cost.** One more message for each connection, and one `fdatasync` for each start of a metadata server and each million new objects. After a cut, each walker loses its work since its last report.
 
-**The tests.** `PowerCut` in `simfs_test`, and `test_mount_power_cut.py`. `TargetPowerCut` in `restore_test` cuts a real server's power after each of a restore's changes in turn. `simulate nights` draws cuts of the target before any call.
+**The tests.** `PowerCut` in `simfs_test`, and `test_mount_power_cut.py`. `TargetPowerCut` in `restore_test` cuts a real server's power after each of a restore's changes in turn. `simulate nights` draws cuts of the target before any call, and `Simulator.ARestoreInPlaceOutlivesALostNote` replays that seed.
 
 **The second reading.** The simulator's restore only gained faults. No check was taken out or eased.
