@@ -4,6 +4,7 @@
 
 #include "backup/night.h"
 #include "backup/rolling/sweep.h"
+#include "browse/projects.h"
 #include "support/misses.h"
 
 namespace sheaf {
@@ -482,11 +483,20 @@ TEST(Rolling, BlamesNoFileForTheOneThatHasTakenItsName) {
 TEST(Rolling, AFileThatItCannotReadIsOneError) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     site.parameters.rescan_seconds = kHour;
-    const ObjectId file = filesystem.make({kRoot, "name"}, FileType::kRegular);
+    const ObjectId file = filesystem.make({makeFiles(filesystem, {kRoot, "lab"}, 1), "name"}, FileType::kRegular);
     backUp(site);
     sleepFor(3h);
     filesystem.failing = [&](ObjectId id) { return id == file; };
-    EXPECT_EQ(site.backUp().info.errors, 1);
+    const SnapshotInfo info = site.backUp().info;
+    EXPECT_EQ(info.mode, BackupMode::kLog);
+    EXPECT_EQ(info.errors, 1);
+    // Each note is a line of `skipped`, and a remark of a restore.
+    EXPECT_THAT(SnapshotRows(site.repository, info).notes, testing::ElementsAre(testing::Field(&Note::id, file)));
+    std::map<Bytes, uint64_t> errors;
+    for (const auto& [path, row] : readProjects(site.repository, info)) {
+      if (row.errors > 0) errors[path] = row.errors;
+    }
+    EXPECT_THAT(errors, testing::ElementsAre(testing::Pair("lab", 1)));
   });
 }
 

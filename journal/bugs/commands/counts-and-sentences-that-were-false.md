@@ -18,3 +18,5 @@
 **Not done.** Neither the summary nor `skipped` says *which* server is down. `sheaf metrics` tells which source.
 
 **The tests.** `test_alarms_and_counts.py`, and `LackingProjects` and `Rolling` in `backup_test`.
+
+**A second reading.** The tester's case for the doubled errors took a data server down, and can no longer set its scene, since such files now stay due. `Rolling.AFileThatItCannotReadIsOneError` reaches the same code by one file's error. At first it was less strict: the case counted in the summary, in `skipped`, in the projects' rows and in a restore, and the test only in the summary. Now it also wants a night from the log, one error in the project's row, and one note, of the object. `skipped` and a restore each make one line of a note; the test runs neither.

@@ -23,3 +23,5 @@ The counters tell that a run has wound down, but not whose deadline it was, and 
 **The cost.** A second snapshot after a resume, and without a log a second rescan. A backup without a deadline reads one more key of the ledger twice a second.
 
 **The tests.** `test_resuming_later.py`. It kills a night at each of its checkpoints in turn, with and without a log, and gives the next command a day later.
+
+**A second reading.** A test in `test_late_machines.py` wanted the joiner's snapshot to be the command's, which was this bug. It now wants two, in their order. That change was less strict in one point: `complete` was then asked only of the second snapshot, though the first shows whether the old run took the new deadline. Only the joiner's exit code covered that. Now it is asked of both.

@@ -29,8 +29,8 @@ def test_after_its_deadline_a_night_waits_for_the_next_command_and_takes_its_dea
     summary = repo.start(*backup, *ONE, **FAST_CLOCK).wait().summary
     assert summary["verdict"] == "complete"
     # The command has finished that run, and then made its own.
-    assert [snapshot["id"] for snapshot in repo.json("snapshots")] == [
-        helper.wait().summary["snapshot"], summary["snapshot"]]
+    assert [(snapshot["id"], snapshot["verdict"]) for snapshot in repo.json("snapshots")] == [
+        (helper.wait().summary["snapshot"], "complete"), (summary["snapshot"], "complete")]
 
 
 def test_a_machine_whose_clock_is_only_fast_finishes_the_night(repo, tmp_path):
