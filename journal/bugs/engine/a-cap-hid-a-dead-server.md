@@ -10,6 +10,6 @@
 
 **Cost.** While calls fail, a walker opens up to four connections a second to each metadata server. Their greetings take no slot of the server, and do not count toward the cap.
 
-**A wrong guess.** Under a cap, a machine whose packets to one data server are dropped can slow a sound machine to a crawl. We took that for the same bug, and it is not. Of 18 such nights of 35 s, run at once on four crowded cores, 9 had not ended after 75 s without this fix, and 8 with it. That stays open, with no test and no confirmed cause.
+**A wrong guess.** Under a cap, a machine whose packets to one data server are dropped can slow a sound machine to a crawl. We took that for the same bug, and it is not. Of 18 such nights of 35 s, run at once on four crowded cores, 9 had not ended after 75 s without this fix, and 8 with it. That [stays open](a-cut-off-machine-slows-the-others.md).
 
 **Test.** `SimfsSource.AskingWhetherServersAnswerWaitsForNoCredit`.
