@@ -131,6 +131,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [What moves into a directory that cannot be listed counts as deleted](lost-and-kept/moved-into-an-unreadable-directory.md)
 - [After a failed seal, a new directory inherited nothing](lost-and-kept/no-last-copies-after-a-failed-seal.md)
 - [An excluded name was saved below a directory that had been unreadable](lost-and-kept/rules-below-an-unread-directory.md)
+- [A short night drops a file that is excluded only at its old path (open)](lost-and-kept/a-rule-applied-at-a-stale-path.md)
 
 ## Mounts and views
 

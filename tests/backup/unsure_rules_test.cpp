@@ -1,6 +1,9 @@
 // A directory in which a run has saved what the rules leave out is listed, and the next run mends it.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/lister.h"
+#include "backup/night.h"
 #include "exclude/exclude.h"
 #include "format/lack.h"
 
@@ -87,6 +90,34 @@ TEST(UnsureRules, ATagThatFailedOnceIsReportedAndCountsOnTheNextNightFromAList) 
     EXPECT_EQ(next.files, 1);
     EXPECT_THAT(unexcluded(site, next), IsEmpty());
   });
+}
+
+// A known issue. The rules let the file in where it is, but not at the path that the first snapshot has for it.
+TEST(UnsureRules, AShortNightKeepsTheCopyOfAFileThatHasMovedOutOfARulesReach) {
+  bool was_dropped = false;
+  for (uint64_t calls = 0; calls < 12; ++calls) {
+    onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.excludes = {"/*/a"};
+      const ObjectId deep = makeFiles(filesystem, {kRoot, "d"}, 0);
+      const ObjectId moved = makeFiles(filesystem, {kRoot, "f"}, 0);
+      const ObjectId file = filesystem.at({makeFiles(filesystem, {moved, "a"}, 1), "0"});
+      const auto has_copy = [&](const SnapshotInfo& info) {
+        return SnapshotRows(site.repository, info).copies().contains(file);
+      };
+      sleepFor(1h);
+      int calls_to_move = 4;
+      const SnapshotInfo first = Night(site, {}).run([&] {
+        if (calls_to_move-- == 0) filesystem.rename({kRoot, "f"}, {deep, "c"});
+      });
+      ASSERT_THAT(unexcluded(site, first), ElementsAre(moved));
+      ASSERT_TRUE(has_copy(first));
+      sleepFor(23h);
+      const SnapshotInfo second = Night(site, {.begin = calls}).run([] { sleepFor(1s); });
+      was_dropped |= !has_copy(second);
+      EXPECT_TRUE(has_copy(site.backUp().info));
+    });
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_dropped), "was_dropped");
 }
 
 }  // namespace
