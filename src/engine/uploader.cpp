@@ -16,9 +16,6 @@ constexpr size_t kBusyBundleBytes = 24 * kMiB;
 constexpr size_t kLeastStreams = 3;
 // Four of the requests that may be at a store at once are left for checkpoints and catalogs.
 constexpr size_t kMostParts = 28;
-// One part without an answer costs a bundle. On a link that keeps breaking, no large one would ever be stored.
-constexpr size_t kLossesToBeWary = 2;
-constexpr Duration kWaryFor = 1min;
 
 }  // namespace
 
@@ -65,7 +62,7 @@ void Uploader::addPack(Object pack, const std::string& run, bool is_cold) {
   const PackId id = parsePackKey(pack.key).value();
   Bundle& bundle = is_cold && holdsChunks(id) ? largeBundleOf(id.writer, run) : bundleWithRoom(run);
   bundle.add(std::move(pack), std::move(lease));
-  if (bundle.size() >= kMostBundleBytes || now() < wary_until_) bundle.end();
+  if (bundle.size() >= kMostBundleBytes || wariness_.isWary()) bundle.end();
 }
 
 Bundle& Uploader::bundleWithRoom(const std::string& run) {
@@ -96,7 +93,7 @@ Bundle& Uploader::beginBundle(std::string key) {
     };
     try {
       bundle->write();
-      if (!dropped_) lost_in_a_row_ = 0;
+      if (!dropped_) wariness_.noteStored();
     } catch (const Cancelled&) {
       give_up();
       throw;
@@ -104,7 +101,7 @@ Bundle& Uploader::beginBundle(std::string key) {
       if (error.fault() != Fault::kNotFound) throw;
       reachability_.noteFailure(error.what());
       give_up();
-      if (!std::exchange(dropped_, true) && ++lost_in_a_row_ >= kLossesToBeWary) wary_until_ = now() + kWaryFor;
+      if (!std::exchange(dropped_, true)) wariness_.noteLost();
     }
   });
   return *bundle;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "engine/bundle.h"
+#include "store/wariness.h"
 
 namespace sheaf {
 
@@ -52,8 +53,7 @@ class Uploader {
   std::vector<std::shared_ptr<Bundle>> open_;
   std::map<uint64_t, Bundle*> large_;  // the latest of those for each writer
   bool dropped_ = false;
-  size_t lost_in_a_row_ = 0;  // the times that a bundle was lost since one was last stored
-  Instant wary_until_;        // each pack is an object of its own, which the store can write again by itself
+  Wariness wariness_;
   std::exception_ptr failure_;
   Signal changed_;
   Group aborts_;

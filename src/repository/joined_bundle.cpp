@@ -50,19 +50,44 @@ PlacedPacks readBundleIndex(Store& store, Sealer& sealer, const Store::Entry& bu
   return packs;
 }
 
-JoinedBundle::JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf, const ObjectKind& kind)
-    : store_(store), sealer_(sealer), key_(newBundleKey(runOfShelf(shelf), kind)), upload_(store.begin(key_)) {
+JoinedBundle::JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf, const ObjectKind& kind, Wariness* wariness)
+    : store_(store),
+      sealer_(sealer),
+      shelf_(shelf),
+      kind_(kind),
+      wariness_(wariness),
+      is_wary_(wariness != nullptr && wariness->isWary()) {
+  beginBundle();
   store_.leaveBlockedWrites();
 }
 
+void JoinedBundle::beginBundle() {
+  key_ = newBundleKey(runOfShelf(shelf_), kind_);
+  upload_ = store_.begin(key_);
+  packs_.clear();
+  open_offset_ = 0;
+}
+
 void JoinedBundle::add(const PackId& pack, ByteView copy, uint64_t generation) {
-  if (open_.size() >= Upload::kLeastPartBytes) writePart(/*last=*/false);
+  if (open_.size() >= Upload::kLeastPartBytes) {
+    if (is_wary_) {
+      endBundle();
+      beginBundle();
+    } else {
+      writePart(/*last=*/false);
+    }
+  }
   const PackPlace place{.offset = open_offset_ + open_.size(), .generation = generation};
   packs_.emplace_back(pack, PackHeader(sealer_, pack, copy).describe(place));
   open_ += copy;
 }
 
 PlacedPacks JoinedBundle::finish() {
+  endBundle();
+  return stored_;
+}
+
+void JoinedBundle::endBundle() {
   BundleIndex index;
   for (const auto& [pack, place] : packs_) {
     index.packs.push_back(packRowKey(pack));
@@ -74,15 +99,17 @@ PlacedPacks JoinedBundle::finish() {
   Encoder(open_).fixed32(sealed.size());
   complete(packs_, {key_, open_offset_ + open_.size()});
   writePart(/*last=*/true);
-  return packs_;
+  stored_.insert(stored_.end(), packs_.begin(), packs_.end());
 }
 
 void JoinedBundle::writePart(bool last) {
-  parts_.push_back({open_offset_, open_.size(), XXH3_64bits(open_.data(), open_.size())});
+  parts_.push_back({key_, open_offset_, open_.size(), XXH3_64bits(open_.data(), open_.size())});
   const auto write = [&] {
-    if (last && parts_.size() == 1) return store_.put(key_, open_);
+    if (last && open_offset_ == 0) return store_.put(key_, open_);
     persist([&] { upload_->append(open_); });
-    if (last) persist([&] { upload_->commit(); });
+    if (!last) return;
+    persist([&] { upload_->commit(); });
+    if (wariness_ != nullptr) wariness_->noteStored();
   };
   try {
     write();
@@ -90,6 +117,7 @@ void JoinedBundle::writePart(bool last) {
     // On a full disk its parts would take the room that prune has just made.
     if (error.fault() == Fault::kNoSpace) upload_->abort();
     if (error.fault() != Fault::kNotFound) throw;
+    if (wariness_ != nullptr) wariness_->noteLost();
     fail(Fault::kUnavailable, "the store has dropped the parts of {}", key_);
   }
   open_offset_ = roundUp(open_offset_ + open_.size(), upload_->alignment());
@@ -99,7 +127,8 @@ void JoinedBundle::writePart(bool last) {
 bool JoinedBundle::readsBack(const std::function<void()>& after_part) {
   return std::ranges::all_of(parts_, [&](const Part& part) {
     Bytes stored;
-    tolerate(Fault::kDamaged, [&] { stored = persist([&] { return store_.getRange(key_, part.offset, part.size); }); });
+    tolerate(Fault::kDamaged,
+             [&] { stored = persist([&] { return store_.getRange(part.key, part.offset, part.size); }); });
     after_part();
     return XXH3_64bits(stored.data(), stored.size()) == part.hash;
   });

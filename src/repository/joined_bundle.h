@@ -8,6 +8,7 @@
 
 #include "repository/bundles.h"
 #include "repository/pack.h"
+#include "store/wariness.h"
 
 namespace sheaf {
 
@@ -26,8 +27,11 @@ class JoinedBundle {
   // Writers close one once it has about so many bytes.
   static constexpr uint64_t kWantedBytes = 256 * kMiB;
 
-  JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf, const ObjectKind& kind = stored::kPacks);
+  // If `wariness` is wary now, the packs go into several bundles of one part each. It must outlive this.
+  JoinedBundle(Store& store, Sealer& sealer, uint32_t shelf, const ObjectKind& kind = stored::kPacks,
+               Wariness* wariness = nullptr);
 
+  // Of the last bundle, if there are several.
   const std::string& key() const { return key_; }
   bool empty() const { return packs_.empty(); }
   // `copy` starts with its header.
@@ -39,15 +43,23 @@ class JoinedBundle {
 
  private:
   struct Part {
+    std::string key;
     uint64_t offset = 0;
     uint64_t size = 0;
     uint64_t hash = 0;
   };
 
+  void beginBundle();
+  void endBundle();
   void writePart(bool last);
 
   Store& store_;
   Sealer& sealer_;
+  uint32_t shelf_;
+  ObjectKind kind_;
+  Wariness* wariness_;
+  bool is_wary_;
+  PlacedPacks stored_;  // in the bundles that have ended
   std::string key_;
   std::unique_ptr<Upload> upload_;
   PlacedPacks packs_;

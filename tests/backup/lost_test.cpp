@@ -65,14 +65,18 @@ TEST_P(Lost, WaitAMonthWhateverOneNightsClockSays) {
 }
 
 TEST_P(Lost, WaitAMonthFromTheEndOfANightThatStoodStill) {
-  for (const char* row : {"seal/audit", "seal/twins"}) {
+  for (const auto& [row, has_date] : {std::pair("seal/audit", false), {"seal/twins", false}, {"seal/audit", true}}) {
     onSite(1, kMount, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       const ObjectId directory = makeFiles(filesystem, {kRoot, "tree"}, 5);
       mount(site, GetParam());
       site.backUp();
       filesystem.remove({directory, "0"});
       beforeRow(site, row, [] { sleepFor(31 * 24h); });
-      for (int night = 0; night < 30; ++night) ASSERT_EQ(backUpUnproved(site).lost.size(), 1) << night << row;
+      if (has_date) site.parameters.date = Time{wallClock().seconds + (24h / 1s)};
+      for (int night = 0; night < 30; ++night) {
+        ASSERT_EQ(backUpUnproved(site).lost.size(), 1) << night << row;
+        site.parameters.date.reset();
+      }
     });
   }
 }

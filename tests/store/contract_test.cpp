@@ -25,14 +25,15 @@ class StoreContract : public testing::TestWithParam<std::string> {
     return sizes;
   }
 
-  // It begins anew if the parts are lost, as they are once one has had no answer.
+  // It begins anew if the parts are lost, as they are once one has had no answer. Only a spoiling proxy excuses that.
   void uploadTo(const std::string& key, const std::function<void(Upload&)>& add_parts) {
+    const int most_losses = std::getenv("SHEAF_TEST_SPOILT") != nullptr ? 8 : 0;
     const auto write = [&] {
       const std::unique_ptr<Upload> upload = store_->begin(key);
       add_parts(*upload);
       upload->commit();
     };
-    for (int losses = 0; !tolerate(Fault::kNotFound, write); ++losses) ASSERT_LT(losses, 8);
+    for (int losses = 0; !tolerate(Fault::kNotFound, write); ++losses) ASSERT_LT(losses, most_losses);
   }
 
   ScratchPath scratch_;

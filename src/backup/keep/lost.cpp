@@ -325,7 +325,10 @@ void runChunks(Walk& walk, const LostChunks& task, Step& step) {
 }  // namespace
 
 Time startOfWait(const BackupParameters& parameters, const SnapshotInfo& last) {
-  return std::max(parameters.date.value_or(std::max(parameters.started, wallClock())), last.nightTime());
+  Time present = std::max(parameters.started, wallClock());
+  // The user's date is that of the run's start.
+  if (parameters.date) present = Time{parameters.date->seconds + present.seconds - parameters.started.seconds};
+  return std::max(present, last.nightTime());
 }
 
 void planLostFiles(Planner& run, LostPlan plan) {

@@ -33,12 +33,12 @@ LostWait waitAfter(const Planner& run, LostWait wait, Time now) {
   return wait;
 }
 
-// Time has passed only if two readings agree, since one may be ahead: the clock and the last night's, or the user's
-// date.
+// Time has passed only if tonight and the last night agree, since one clock may be ahead. The user's date is no
+// witness, as it may come from the same clock.
 void setLimits(const Planner& run, const SnapshotInfo& last, LostPlan& plan) {
   const BackupParameters& parameters = run.context.parameters;
   const std::optional<int64_t> keep = parameters.keep_lost_seconds;
-  const Time agreed = std::min(parameters.started, parameters.date.value_or(last.nightTime()));
+  const Time agreed = std::min({parameters.started, parameters.date.value_or(parameters.started), last.nightTime()});
   const Time waited{agreed.seconds - keep.value_or(kLeastSecondsInLost)};
   const std::vector<Time>& rescans = plan.wait.rescans;
   if (keep && rescans.size() == kRescansToGiveUp && plan.wait.counted_from < waited)

@@ -244,7 +244,8 @@ class CopyWorker final : public Worker {
   // An object that is there already may be an earlier attempt's, which a prune is about to delete.
   void copyPacks(const Task& task, Step& step) {
     const auto [shelf, packs] = decode<std::pair<uint32_t, std::vector<PackId>>>(task.state);
-    JoinedBundle bundle(destination_.store(), destination_.sealer(), shelf, bundleKindFor(packs.front(), is_cold_));
+    JoinedBundle bundle(destination_.store(), destination_.sealer(), shelf, bundleKindFor(packs.front(), is_cold_),
+                        &wariness_);
     const uint64_t generation = generationOfPull();
     for (const PackId& pack : packs) {
       step.noteProgress();
@@ -300,6 +301,7 @@ class CopyWorker final : public Worker {
   bool has_gap_ = false;                // one of those was not built on the copy's newest
   bool follows_sifted_ = false;         // or on more than the copy has of that
   std::set<PackId> suspects_;
+  Wariness wariness_;
 };
 
 }  // namespace

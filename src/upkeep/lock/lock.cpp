@@ -66,7 +66,8 @@ struct KeptSnapshots {
     for (const Listed& listed : parseKeys({keys.begin(), keys.end()})) {
       if (listed.forgotten() || listed.lost()) continue;
       ids.insert(listed.id);
-      newest[listed.source] = listed.sequence;
+      // Anybody can add a hold, and no check reads one.
+      if (!listed.entries.empty()) newest[listed.source] = listed.sequence;
     }
   }
 

@@ -68,7 +68,8 @@ class PruneWorker final : public Worker {
       case kRemoveRunTables:
         return removeDead(task, step);
       case kRewrite:
-        return Rewriter(repository_, packs_, bundles_, step).rewrite(decode<std::vector<Candidate>>(task.state));
+        return Rewriter(repository_, packs_, bundles_, wariness_, step)
+            .rewrite(decode<std::vector<Candidate>>(task.state));
       case kRetire:
         return retire(task, step);
       case kConfirmRemoved:
@@ -236,6 +237,7 @@ class PruneWorker final : public Worker {
   TableReader dead_;
   TableReader retired_;
   TableReader removed_;
+  Wariness wariness_;
 };
 
 }  // namespace

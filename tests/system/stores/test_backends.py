@@ -64,7 +64,7 @@ def test_store_retries_what_s3_says_to_retry(owned, minio):
 
     lock, proxy = threading.Lock(), owned(FaultyProxy, minio.address, lambda *_: None)
     proxy.spoil_path = spoil
-    contract("store", f"s3:http://{proxy.address}/sheaf", minio.env)
+    contract("store", f"s3:http://{proxy.address}/sheaf", {**minio.env, "SHEAF_TEST_SPOILT": "1"})
     assert set(planted) == set(faults)
 
 

@@ -1,6 +1,7 @@
 """A sending of a part that the store has not answered may yet remove that part on MinIO, whenever it is completed."""
 
 import collections
+import itertools
 import os
 import random
 import re
@@ -111,6 +112,58 @@ def test_a_backup_ends_on_a_link_that_breaks_in_every_large_bundle(saved, proxy,
     assert saved.backup(tmp_path / "tree", *ONE_BUNDLE)["verdict"] == "complete"
     parts.check()
     assert_whole(saved, tmp_path / "tree")
+
+
+@hurried
+@pytest.mark.parametrize("command", ["copy", "prune"])
+def test_upkeep_ends_on_a_link_that_breaks_in_every_large_bundle(owned, minio, proxy, tmp_path, command):
+    env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
+    saved = owned(Sheaf, f"{through(proxy)}/origin", env)
+    saved.init(tmp_path / "ledger")
+    fill(tree := tmp_path / "tree", 0)
+    saved.backup(tree, *ONE_BUNDLE)
+    if command == "copy":
+        written = owned(Sheaf, f"{through(proxy)}/copy", env)
+        written.init(tmp_path / "ledger-of-copy")
+        options = "--to", written.location
+    else:
+        (tree / "large-0").unlink()
+        saved.backup(tree, *ONE_BUNDLE)
+        saved("forget", "--keep-last", 1)
+        written, options = saved, ("--max-unused", 0)
+    losses = itertools.count(1)
+    # The link mends at last, so that a command which never gains fails this test and does not hang it.
+    parts = Parts(proxy, lambda path: "lose" if "partNumber=2" in path and next(losses) <= 12 else None)
+    saved(command, *options, "--jobs", 1, "--walkers", 1)
+    assert 0 < len(parts.unanswered) < 12
+    parts.check()
+    assert_whole(written, tree)
+
+
+class Hollow(Exception):
+    pass
+
+
+@hurried
+@pytest.mark.xfail(strict=True, raises=Hollow, reason="open bug: a balancer's own second sending cannot be seen")
+def test_a_part_that_a_balancer_has_sent_twice_costs_no_file(saved, proxy, tmp_path):
+    """Sheaf gets only good answers. The proxy plays MinIO's late removal, which the first sending has set off."""
+    removed = []
+
+    def remove_late(answer):
+        if b"CompleteMultipartUploadResult" in answer and b".bundle" in answer and not removed:
+            removed.extend(tmp_path.glob("**/data/sheaf/packs/**/part.2"))
+            for part in removed:
+                part.unlink()
+        return answer
+
+    proxy.rewrite_body = remove_late
+    fill(tree := tmp_path / "tree", 0)
+    assert saved.backup(tree, *ONE_BUNDLE)["verdict"] == "complete" and removed
+    # Those files do not compress, and a check would take long to give the part up.
+    stored = sum(part.stat().st_size for part in tmp_path.glob("**/data/sheaf/packs/**/part.*"))
+    if stored < sum(file.stat().st_size for file in tree.glob("large-*")):
+        raise Hollow
 
 
 @hurried

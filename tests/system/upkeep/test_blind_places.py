@@ -256,3 +256,31 @@ def test_where_ids_go_by_path_an_unreadable_file_that_takes_another_name_keeps_a
     site.move("project/thesis", f"project/{name}")
     site.night()
     assert site.forget() == [before]
+
+
+class NoCopy(Exception):
+    pass
+
+
+@pytest.mark.parametrize("way", ["changed", "hidden"])
+@pytest.mark.parametrize("is_reused", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=NoCopy, reason="open bug: the new file passes for the old one, read at last"))])
+def test_where_ids_go_by_path_an_unread_file_that_moves_again_keeps_a_copy(owned, repo, tmp_path, way, is_reused):
+    site = Site(repo, owned(Remote, tmp_path / "disk", has_ctime=True).path)
+    before = site.night(code=0)
+    site.close("project/thesis", 0o600)
+    site.move("project/thesis", "project/second")
+    site.night()
+    assert site.forget() == [before]
+    if way == "changed":
+        (site.tree / "project/second").write_bytes(b"a longer text")
+        site.move("project/second", "project/third")
+    else:
+        site.close("closed")
+        site.night()
+        site.move("project/second", "closed/third")
+    if is_reused:
+        write(site.tree / "project/second", b"another")
+    site.night()
+    if before not in site.forget():
+        raise NoCopy

@@ -332,3 +332,20 @@ def test_a_junk_entry_excuses_no_deletion(bucket, tmp_path, junk_is_old):
     if not junk_is_old:
         bucket.sheaf("--inventory", last["inventory"], "restore", "latest", tmp_path / "out", *ONE)
         assert contents(tmp_path / "out") == contents(bucket.home)
+
+
+def test_a_junk_hold_passes_for_no_newer_snapshot(bucket, tmp_path):
+    [entry] = re.findall("<Key>repo/(.*?)</Key>", bucket.ask("GET", ["?list-type=2&prefix=repo%2Fsnapshots%2F"],
+                                                             prefix="")[0][1])
+    hold = f"{entry.rpartition('/')[0]}/0000000002-0123456789abcdef-0123456789abcdef.held"
+    bucket.lock()
+    bucket.overwrite([hold])
+    bucket.lock()
+    for folder in ("packs", "snapshots", "twin%2Fsnapshots"):
+        delete_all(bucket, folder)
+    bucket.overwrite([hold])
+    assert bucket.ask("PUT", [f"{entry}.forgotten"], "-d", "", "-H", "Content-Type: text/plain")[0][0] == 200
+    summary = bucket.lock(code=3).summary
+    assert summary["removed_sources"]
+    bucket.sheaf("--inventory", summary["inventory"], "restore", "latest", tmp_path / "out", *ONE)
+    assert contents(tmp_path / "out") == contents(bucket.home)

@@ -120,4 +120,4 @@ def test_keep_lost_lengthens_the_wait_and_cannot_shorten_it(repo, tmp_path):
         return repo.backup(tree, "--time", f"2020-{day}", "--keep-lost", "10w", *SMALL, code=3)["lost"]
     assert lost_on("01-01") == 0
     (tree / "project/thesis").rename(tree / "closed/thesis")
-    assert [lost_on(day) for day in ("01-02", "03-01", "03-20")] == [1, 1, 0]
+    assert [lost_on(day) for day in ("01-02", "03-01", "03-20", "03-21")] == [1, 1, 1, 0]
