@@ -206,7 +206,7 @@ def test_too_many_blind_places_to_name_keep_it_until_none_is_left(site, excludes
 
 def test_a_closed_directory_that_changes_daily_costs_one_snapshot_and_one_question_a_month(site):
     site.night(*days_ago(41))
-    for number, days in enumerate((40, 35, 28, 20)):
+    for number, days in enumerate((40, 35, 28, 20, 2)):
         site.move(f"files/{number}", f"closed/{number}")
         last = site.night(*days_ago(days))
         assert site.forget() == []
@@ -222,7 +222,7 @@ def test_a_closed_directory_that_changes_daily_costs_one_snapshot_and_one_questi
 def test_what_has_left_lost_by_its_age_is_followed_to_the_next_blind_place(owned, site, way):
     site.night(*days_ago(41))
     site.move("project", "closed/project")
-    for days in (40, 2):
+    for days in (40, 3, 2):
         site.night(*days_ago(days))
     site.open("closed")
     site.open("other")
