@@ -12,4 +12,4 @@
 
 **Cost.** Files stay one night longer. What a night with a fast clock has missed, and the night after it, stays until that date. A clock that is ahead on two nights in a row is believed.
 
-**Tests.** `Lost.WaitAMonthWhateverOneNightsClockSays` and `Lost.WaitAMonthFromTheEndOfANightThatStoodStill`. The tests and the oracle that require files to leave allow the one night more. So do three system tests with `--time`, of which `test_keep_lost_lengthens_the_wait_and_cannot_shorten_it` shows that a date is no witness. A second reader found that the oracle's checks against loss are as they were, so only these directed tests would see the bug return.
+**Tests.** `Lost.WaitAMonthWhateverOneNightsClockSays` and `Lost.WaitAMonthFromTheEndOfANightThatStoodStill`. The tests and the oracle that require files to leave allow the one night more. So do four system tests with `--time`, of which `test_keep_lost_lengthens_the_wait_and_cannot_shorten_it` shows that a date is no witness. A second reader found that the oracle's checks against loss are as they were, so only these directed tests would see the bug return.

@@ -157,9 +157,9 @@ def test_a_directory_that_has_left_the_class_unlisted_is_extracted_from_lost(sit
         shutil.rmtree(old)
     if then != "removed":
         write(old / "deep/later", b"of no class")
-    for day in ("01-22", "01-23", "02-01", "02-02", "03-01"):
+    for day in ("01-22", "01-23", "02-01", "02-02", "03-01", "03-02"):
         site.repo("backup", "--time", f"2020-{day}", *SMALL, code=3)
-        site.forget(code=3 if day == "03-01" else 0)  # by then it asks about the closed directory
+        site.forget(code=3 if day == "03-02" else 0)  # by then it asks about the closed directory
     extracts = [site.repo("dump", extract, ".", "--with-lost", code=None).out for extract in site.ids("site.long")]
     assert [b"years of work" in extract for extract in extracts] == [False, True, True]
     assert not any(b"of no class" in extract for extract in extracts)
