@@ -179,6 +179,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A plain user missed a mapping in another's large file](filesystems/a-mapping-between-the-samples.md)
 - [A directory that moved under standing times vanished](filesystems/a-move-under-standing-times.md)
 - [A pool's absent disk counted as deleted files](filesystems/a-pools-absent-disk.md)
+- [A pool's members turned the older guards off](filesystems/members-turned-the-guards-off.md)
 - [A recorder on a busy filesystem](filesystems/a-recorder-on-a-busy-filesystem.md)
 - [Torn copies that passed their checks](filesystems/a-second-reading-that-came-from-the-first.md)
 - [A server that lost its disk during a run gave an empty snapshot](filesystems/a-server-that-loses-its-disk.md)

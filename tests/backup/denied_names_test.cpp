@@ -2,6 +2,9 @@
 
 #include "backup/lister.h"
 #include "backup/night.h"
+#include "backup/run/tables.h"
+#include "backup/run/wind_down_source.h"
+#include "support/memory_source.h"
 #include "support/project_oracle.h"
 
 namespace sheaf {
@@ -160,6 +163,20 @@ TEST(DeniedNames, AMemberMayGoOrBeReplacedAtAnyCall) {
         },
         {call % 2 == 0 ? Ids::kStable : Ids::kByPath});
   }
+}
+
+// It may be frozen, and the night must publish what it has.
+TEST(DeniedNames, APoolIsNotAskedOnceTheRunHasLetGoOfTheSource) {
+  onSite(1, kServer, [](MemorySite&, MemoryFilesystem& filesystem) {
+    const std::unique_ptr<Source> real = makeMemorySource(filesystem);
+    WindDownSource source(*real);
+    ObjectId found;
+    Pool pool;
+    source.allow(WindDownSource::Calls::kNames);
+    EXPECT_TRUE(source.askPool(source.info().root, "", found, pool).ok());
+    source.allow(WindDownSource::Calls::kNone);
+    EXPECT_TRUE(isPostponed(source.askPool(source.info().root, "", found, pool)));
+  });
 }
 
 TEST(DeniedNames, ALossCanBeAccepted) {

@@ -1,6 +1,7 @@
 """Real filesystems that go on without a disk or a server. Each is made with the `owned` fixture."""
 
 import os
+import shutil
 from pathlib import Path
 
 from mounts import Local, unmount
@@ -10,6 +11,22 @@ from programs import Background, run, wait_until
 def under_clock(offset: str) -> tuple[str, ...]:
     """A command under which another sees its clock moved, and files' times as they are."""
     return "env", "NO_FAKE_STAT=1", "faketime", "--exclude-monotonic", "-f", offset
+
+
+class Merged:
+    """A mergerfs of any directories."""
+
+    def __init__(self, folder: Path, *branches: Path, path: Path | None = None) -> None:
+        self.path = path or folder / "mount"
+        for directory in (folder, self.path):
+            directory.mkdir(parents=True, exist_ok=True)
+        options, joined = "minfreespace=1M,cache.entry=0,cache.attr=0", ":".join(map(str, branches))
+        self.daemon = Background(["mergerfs", "-f", "-o", options, joined, self.path], folder / "log")
+        wait_until(self.path.is_mount, "mergerfs")
+
+    def stop(self) -> None:
+        unmount(self.path)
+        self.daemon.kill()
 
 
 class Union:
@@ -23,10 +40,7 @@ class Union:
         run("mount", "-t", "tmpfs", "-o", "size=16M", "system", self.system)
         for name in names:
             self.plug(name, self.make_disk(name))
-        branches = ":".join(str(self.system / name) for name in names)
-        options = "minfreespace=1M,cache.entry=0,cache.attr=0"
-        self.daemon = Background(["mergerfs", "-f", "-o", options, branches, self.path], folder / "log")
-        wait_until(self.path.is_mount, "mergerfs")
+        self.merged = Merged(folder, *(self.system / name for name in names), path=self.path)
 
     def make_disk(self, name: str) -> Path:
         self.mounts.append(self.folder / name)
@@ -51,8 +65,7 @@ class Union:
         unmount(self.system / branch)
 
     def stop(self) -> None:
-        unmount(self.path)
-        self.daemon.kill()
+        self.merged.stop()
         for path in self.mounts:
             unmount(path)
 
@@ -107,6 +120,11 @@ class Gluster:
         self.servers[number] = self.launch(f"brick{number}", "glusterfsd", "--volfile", volume)
         wait_until(socket.exists, "the brick")
         self.await_state(number, 1)
+
+    def empty_brick(self, number: int) -> None:
+        self.stop_brick(number)
+        shutil.rmtree(self.disk.path / str(number))
+        self.start_brick(number)
 
     def stop_brick(self, number: int) -> None:
         self.servers.pop(number).kill()

@@ -168,14 +168,13 @@ Handle WindDownSource::handleAt(ObjectId id, const Place& place, const std::opti
   return gone() ? Handle{id} : real_->handleAt(id, place, above);
 }
 
-// What the run has taken for deleted depends on it, however late it is.
+// A pool may hang like any other part of the source. No name counts as deleted without its answer.
 Outcome WindDownSource::askPool(const Handle& directory, ByteView path, ObjectId& found, Pool& pool) {
-  if (gone()) return kPostponed;
   std::pair<ObjectId, Pool> got;
   const auto call = [real = real_](auto& own, const Handle& directory, ByteView path) {
     return real->askPool(directory, path, own.first, own.second);
   };
-  const Outcome outcome = ask(Calls::kNone, Wait::kElsewhere, call, got, directory, path);
+  const Outcome outcome = ask(Calls::kNames, Wait::kElsewhere, call, got, directory, path);
   std::tie(found, pool) = std::move(got);
   return outcome;
 }

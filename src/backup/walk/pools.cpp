@@ -49,12 +49,19 @@ PoolHealth compare(const Pool& then, const Pool& now) {
     if (member.is_down && (was == nullptr || !was->is_down)) return PoolHealth::kLacking;
   }
   if (then.members.empty() || now.members.empty()) return compareSizes(then, now);
-  PoolHealth health = now.tells_disks ? PoolHealth::kWhole : PoolHealth::kAllUp;
+  PoolHealth health = PoolHealth::kWhole;
+  // Members that may hide a loss only add to what the size tells.
+  if (!then.tells_disks || !now.tells_disks) {
+    const PoolHealth by_size = compareSizes(then, now);
+    health = by_size == PoolHealth::kUnknown ? PoolHealth::kAllUp : by_size;
+  }
   for (const Member& was : then.members) {
     if (was.is_down || countUp(now, was.disk) >= countUp(then, was.disk)) continue;
     const Member* successor = memberAt(now, was.slot);
     if (successor == nullptr || successor->depth < was.depth) return PoolHealth::kLacking;
-    health = PoolHealth::kReplaced;
+    // A brick has no mount point. Its address may change while its files stay, as in a snapshot or among replicas.
+    const bool is_brick = !now.tells_disks && successor->depth == 0;
+    health = std::max(health, is_brick ? PoolHealth::kUnknown : PoolHealth::kReplaced);
   }
   return health;
 }

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <functional>
+
 #include "posix/dispatcher.h"
 #include "posix/listing.h"
 
@@ -16,22 +18,33 @@ Bytes readToEnd(const Node& file) {
   return text;
 }
 
+Bytes readFromGraph(const Mount& mount, const std::function<Bytes(const Node&)>& read) {
+  if (mount.type != "fuse.glusterfs") return {};
+  Bytes text;
+  std::ignore = Dispatcher::guarded([&] {
+    const std::string path = mount.point + "/.meta/graphs/active";
+    const Node graph = checked(Node(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH));
+    if (graph.mountId() == mount.id) text = read(graph);
+  });
+  return text;
+}
+
 }  // namespace
 
 Bytes glusterState(const Mount& mount, ByteView translator) {
-  if (mount.type != "fuse.glusterfs") return {};
-  Bytes state;
-  const Outcome outcome = Dispatcher::guarded([&] {
-    const std::string path = mount.point + "/.meta/graphs/active";
-    const Node graph = checked(Node(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), O_PATH));
-    if (graph.mountId() != mount.id) return;
+  return readFromGraph(mount, [&](const Node& graph) {
+    Bytes state;
     listAll(graph, [&](const DirectoryEntry& entry) {
       if (entry.name.ends_with("-" + Bytes(translator)))
         state += readToEnd(checked(graph.open((entry.name + "/private").c_str(), O_RDONLY)));
       return true;
     });
+    return state;
   });
-  return outcome.ok() ? state : Bytes();
+}
+
+Bytes glusterVolfile(const Mount& mount) {
+  return readFromGraph(mount, [](const Node& graph) { return readToEnd(checked(graph.open("volfile", O_RDONLY))); });
 }
 
 }  // namespace sheaf::posix

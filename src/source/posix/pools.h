@@ -7,7 +7,7 @@
 
 namespace sheaf::posix {
 
-// `root` is the highest directory of that mount which the source has.
-Pool poolOf(const Volume& volume, const Node& root);
+// `root` is the highest directory of that mount which the source has. A disk that fails in `directory` is down.
+Pool poolOf(const Volume& volume, const Node& root, const Node& directory);
 
 }  // namespace sheaf::posix

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from conftest import require
-from mounts import Bound, needs_root
+from mounts import Bound, needs_root, unmount
 from odd_sources import FEW, fill, listed, saved
 from pools import Gluster, under_clock
 from programs import run, wait_until
@@ -46,6 +46,36 @@ def test_a_brick_that_is_down_is_missed_from_the_first_night_on(repo, start):
     assert night(repo, gluster, 3, code=3)["files"] == 20
     gluster.start_brick(0)
     assert night(repo, gluster, 4)["files"] == 19
+
+
+@pytest.mark.parametrize("address", [
+    "another", pytest.param("localhost", marks=pytest.mark.xfail(strict=True, reason="open bug: it looks the same"))])
+def test_an_empty_brick_in_the_place_of_another_is_not_taken_for_a_slow_client(repo, start, address):
+    gluster = start()
+    fill(gluster.other / "site/ann", 20)
+    night(repo, gluster, 0.1)
+    gluster.empty_brick(1)
+    volfile = gluster.folder / "client.vol"
+    volfile.write_text(address.join(volfile.read_text().rsplit("localhost", 1)))
+    gluster.clients.pop(gluster.path).kill()
+    unmount(gluster.path)
+    gluster.path.rmdir()
+    gluster.mount(gluster.path.name)
+    assert night(repo, gluster, 1, code=3)["files"] == 20
+
+
+@pytest.mark.xfail(strict=True, reason="open bug: only a file that comes back shows that the brick was not emptied")
+def test_the_doubt_ends_when_a_brick_with_none_of_the_saved_files_is_back(repo, start):
+    gluster = start()
+    site = fill(gluster.other / "site", 20)
+    for name in os.listdir(gluster.disk.path / "1/site"):
+        (site / name).unlink()
+    night(repo, gluster, 1)
+    next(site.iterdir()).unlink()
+    gluster.stop_brick(1)
+    night(repo, gluster, 2, code=3)
+    gluster.start_brick(1)
+    assert night(repo, gluster, 3, code=None)["verdict"] == "complete"
 
 
 def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, start):

@@ -6,10 +6,10 @@ import shutil
 import pytest
 
 from conftest import require
-from mounts import needs_root
+from mounts import Local, needs_root, unmount
 from odd_sources import FEW, fill, held_at, saved
-from pools import Union, under_clock
-from programs import wait_until
+from pools import Merged, Union, under_clock
+from programs import run, wait_until
 from trees import write
 
 pytestmark = needs_root
@@ -93,6 +93,60 @@ def test_a_disk_that_was_added_is_sound_and_is_missed_though_none_of_its_files_w
         assert night(repo, union.path, *options) == ("complete", 5)
     union.plug("c", union.disk("c"))
     assert night(repo, union.path) == ("complete", 8)
+
+
+def test_a_disk_of_a_union_that_is_a_branch_of_another_is_missed(repo, union, owned):
+    tiers = owned(Merged, union.make_disk("fast"), union.path)
+    assert night(repo, tiers.path) == ("complete", 6)
+    union.unplug("b")
+    assert night(repo, tiers.path, code=3) == ("partial", 6)
+    union.plug("b", union.disk("b"))
+    (union.path / "ann/data/run/f0").unlink()
+    assert night(repo, tiers.path) == ("complete", 5)
+
+
+def test_a_disk_that_dies_with_its_top_in_the_cache_loses_no_file(repo, union, owned):
+    disk = owned(Local, "ext4", size="32M")
+    fill(disk.path / "ann/data/run")
+    pool = owned(Merged, union.disk("a"), disk.path)
+    assert night(repo, pool.path) == ("complete", 6)
+    # Nothing of a copy is in the cache.
+    run("fsfreeze", "--freeze", disk.path)
+    run("fsfreeze", "--unfreeze", disk.path)
+    copy = disk.image.with_name("copy")
+    shutil.copy(disk.image, copy)
+    unmount(disk.path)
+    assert disk.mount(copy) is None
+    assert "ann" in os.listdir(disk.path)
+    os.truncate(copy, 0)
+    run("losetup", "--set-capacity", run("findmnt", "--noheadings", "--output", "SOURCE", disk.path).stdout.strip())
+    assert night(repo, pool.path, code=3) == ("partial", 6)
+
+
+def test_a_branch_that_a_sandbox_does_not_show_is_not_taken_for_down(repo, union):
+    showing = f"mount --mkdir --bind {union.disk('a')} {union.system}/a"
+    hiding = f'mount -t tmpfs none {union.system} && {showing} && exec "$@"'
+    repo.prefix = ["unshare", "--mount", "sh", "-c", hiding, "-", *repo.prefix]
+    assert night(repo, union.path) == ("complete", 6)
+    (union.path / "ann/data/run/f0").unlink()
+    assert night(repo, union.path) == ("complete", 5)
+
+
+@pytest.mark.xfail(strict=True, reason="open bug: a mergerfs is known by its last branch")
+def test_a_crossed_union_that_is_mounted_without_its_last_disk_keeps_that_ones_files(repo, union):
+    source = (union.path.parent, "--cross-mounts")
+    night(repo, *source)
+    union.merged.stop()
+    union.merged = Merged(union.folder / "again", union.system / "a", path=union.path)
+    assert night(repo, *source, code=3) == ("partial", 6)
+
+
+def test_a_file_that_is_moved_over_another_on_the_second_disk_during_the_walk_is_found(repo, union):
+    write(union.disk("b") / "result", b"replaced")
+    with held_before_data(repo, union) as backup:
+        (union.disk("b") / "ann/data/run/f0").rename(union.disk("b") / "result")
+    assert backup.wait().lines("summary")[0]["verdict"] == "complete"
+    assert saved(repo, "result") == b"run 0"
 
 
 @pytest.mark.parametrize("other_names", [
