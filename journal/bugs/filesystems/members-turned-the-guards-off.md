@@ -22,3 +22,5 @@ under its old address looks like a slow client, and a doubt that only a deleted 
 known by its last branch, and another name would change the ids in existing snapshots.
 
 **Tests:** `test_mergerfs.py`, `test_gluster.py`, and `DeniedNames.APoolIsNotAskedOnceTheRunHasLetGoOfTheSource`.
+
+**Which of the two to believe.** A brick that is emptied under its old address and a removal by a slow client answer the client's calls alike. We first believed the slow client, since that is likelier. But that guess loses files which 0.7.0 kept, and the other only makes nights `partial` until `--accept-missing`. So standing times count on GlusterFS as they did, and it is the slow client's test that is expected to fail.

@@ -49,12 +49,8 @@ PoolHealth compare(const Pool& then, const Pool& now) {
     if (member.is_down && (was == nullptr || !was->is_down)) return PoolHealth::kLacking;
   }
   if (then.members.empty() || now.members.empty()) return compareSizes(then, now);
-  PoolHealth health = PoolHealth::kWhole;
   // Members that may hide a loss only add to what the size tells.
-  if (!then.tells_disks || !now.tells_disks) {
-    const PoolHealth by_size = compareSizes(then, now);
-    health = by_size == PoolHealth::kUnknown ? PoolHealth::kAllUp : by_size;
-  }
+  PoolHealth health = then.tells_disks && now.tells_disks ? PoolHealth::kWhole : compareSizes(then, now);
   for (const Member& was : then.members) {
     if (was.is_down || countUp(now, was.disk) >= countUp(then, was.disk)) continue;
     const Member* successor = memberAt(now, was.slot);

@@ -12,8 +12,7 @@ namespace sheaf {
 // From the best to the worst.
 enum class PoolHealth : uint8_t {
   kWhole,     // it has all the members that it had
-  kAllUp,     // likewise, but it does not tell which disks they have
-  kUnknown,   // it cannot be asked, and has not shrunk
+  kUnknown,   // it cannot be asked, or does not tell which disks it has, and has not shrunk
   kShrunk,    // by so little that it may only be wavering
   kReplaced,  // another disk has a member's place, and may or may not have its files
   kLacking,

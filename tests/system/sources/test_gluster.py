@@ -48,8 +48,7 @@ def test_a_brick_that_is_down_is_missed_from_the_first_night_on(repo, start):
     assert night(repo, gluster, 4)["files"] == 19
 
 
-@pytest.mark.parametrize("address", [
-    "another", pytest.param("localhost", marks=pytest.mark.xfail(strict=True, reason="open bug: it looks the same"))])
+@pytest.mark.parametrize("address", ["another", "localhost"])
 def test_an_empty_brick_in_the_place_of_another_is_not_taken_for_a_slow_client(repo, start, address):
     gluster = start()
     fill(gluster.other / "site/ann", 20)
@@ -78,6 +77,7 @@ def test_the_doubt_ends_when_a_brick_with_none_of_the_saved_files_is_back(repo, 
     assert night(repo, gluster, 3, code=None)["verdict"] == "complete"
 
 
+@pytest.mark.xfail(strict=True, reason="open bug: it looks like a brick that has been emptied")
 def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, start):
     gluster = start()
     fill(gluster.other / "site/ann")
