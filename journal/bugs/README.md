@@ -68,7 +68,9 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [On NFSv4 an opened directory never kept its older rights](short-nights/older-rights-on-nfs4.md)
 - [Nights that ended without a snapshot](short-nights/nights-without-a-snapshot.md)
 - [One user's deep folder or many links cost everybody's night from a list](short-nights/one-users-folder-in-a-list.md)
+- [A dead data server stopped the rolling rescan of everything else](short-nights/a-dead-server-stopped-the-rolling-rescan.md)
 - [A command finished yesterday's run, and saved nothing of the day](short-nights/a-command-that-only-finished-anothers-run.md)
+- [Second backups and list commands: faults that their fixes brought](short-nights/faults-of-second-backups.md)
 - [One source's backlog starved the next](short-nights/a-backlog-starved-the-next-source.md)
 - [A lookup that was cut short became an error](short-nights/a-cut-lookup-became-an-error.md)
 - [A cut rescan dropped an untouched name](short-nights/a-cut-rescan-drops-a-name.md)

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spawn.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -26,6 +25,7 @@ constexpr size_t kMostKeptBytes = 1 * kMiB;
 constexpr size_t kReadBytes = 64 * kKiB;
 constexpr Duration kLongestPoll = 50ms;
 constexpr Duration kTimeToTidy = 1s;
+constexpr Duration kLongestSilenceAfterEnd = 5s;
 
 std::vector<char*> environmentOf(const SiteCommand& command) {
   std::vector<char*> all;
@@ -160,22 +160,16 @@ void streamSiteCommand(const SiteCommand& command, const std::function<void(cons
   const Descriptor output(ends[0]);
   Shell shell(command, Descriptor(ends[1]));
   bool read_all = false;
-  // A job that it has left running may hold the pipe open. So the output ends with what is in it once the command has.
-  std::optional<int> left;
+  // A filter such as tee may outlive the command, and a job that it has left running may hold the pipe open for good.
+  const auto awaitOutput = [&] {
+    while (!shell.hasEnded()) {
+      if (waitReadable(output.get(), kLongestPoll)) return true;
+    }
+    return waitReadable(output.get(), std::min(kLongestSilenceAfterEnd, command.limit / 4));
+  };
   withinLimit(command, [&] {
     consume([&] {
-      while (!left) {
-        if (shell.hasEnded()) {
-          if (::ioctl(output.get(), FIONREAD, &left.emplace()) != 0) failSystem("cannot read a pipe");
-        } else if (waitReadable(output.get(), kLongestPoll)) {
-          break;
-        }
-      }
-      Bytes bytes = left == 0 ? Bytes() : readSome(output);
-      if (left) {
-        bytes.resize(std::min<size_t>(bytes.size(), *left));
-        *left -= static_cast<int>(bytes.size());
-      }
+      Bytes bytes = !read_all && awaitOutput() ? readSome(output) : Bytes();
       read_all = bytes.empty();
       return bytes;
     });

@@ -81,9 +81,14 @@ std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& 
     if (storing) throw;
     return ChangeList{.flaw = fmt::format("the list of changes has failed: {}", error.what())};
   }
-  if (struct stat status{}; ::stat(origin.file.c_str(), &status) == 0 && S_ISREG(status.st_mode))
-    list.made = {status.st_mtim.tv_sec, static_cast<uint32_t>(status.st_mtim.tv_nsec)};
+  list.made = whenListWasMade(origin.file).value_or(list.made);
   return list;
+}
+
+std::optional<Time> whenListWasMade(const std::string& file) {
+  struct stat status{};
+  if (::stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  return Time{status.st_mtim.tv_sec, static_cast<uint32_t>(status.st_mtim.tv_nsec)};
 }
 
 std::optional<OpenFiles> fetchOpenFiles(const ListOrigin& origin, Source& source, const BackupParameters& parameters) {

@@ -16,6 +16,9 @@ struct ListOrigin {
   mutable bool is_used_up = false;  // the file is a pipe, and has been read
 };
 
+// Nothing unless it is a regular file.
+std::optional<Time> whenListWasMade(const std::string& file);
+
 // Reads the list into the store. Whatever is wrong with it becomes its flaw.
 std::optional<ChangeList> fetchChangeList(const ListOrigin& origin, Repository& repository,
                                           const BackupParameters& parameters);

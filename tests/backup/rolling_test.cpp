@@ -238,6 +238,29 @@ TEST(Rolling, FilesOfASilentServerAreNoErrorsAndTheirStretchesStayDue) {
   }
 }
 
+TEST(Rolling, ASilentServerKeepsNothingElseFromItsTurn) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = kWeek / 1s;
+    site.parameters.patience_ms = 1000;
+    std::vector<ObjectId> directories(30);
+    for (size_t i = 0; i < directories.size(); ++i)
+      directories[i] = makeFiles(filesystem, {kRoot, std::to_string(i)}, 7);
+    backUp(site);
+    unlogged(filesystem, [&] {
+      for (const ObjectId directory : directories) filesystem.chmod(directory, 01753);
+    });
+    filesystem.data_server_down = 1;
+    uint64_t missed = 0;
+    for (int day = 0; day < 7; ++day) {
+      sleepFor(24h);
+      const MemorySite::Night night = backUpAndReview(site);
+      missed += counter(night.counters, kMissedChangesCounter);
+      EXPECT_EQ(readHandover(site.repository.load(night.info)).unreviewed, Unreviewed{});
+    }
+    EXPECT_EQ(missed, directories.size());
+  });
+}
+
 TEST(Rolling, ARunThatGoesOnAfterItsNightDoesNotAwaitItsSweep) {
   onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     site.parameters.rescan_seconds = 24 * kHour;

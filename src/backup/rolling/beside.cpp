@@ -193,7 +193,7 @@ void endSweepBeside(Planner& run) {
   RollingState& state = run.state.rolling;
   if (state.beside.empty()) return;
   const LeftOfShare left = takeLeftOfShare(run);
-  state.advance(left.doneOf(std::exchange(state.beside, {})), run.state.walk_began);
+  recordShare(run, std::exchange(state.beside, {}), left);
   state.was_cut = !left.unread.empty() && isWindingDown(run);
   if (!left.with_findings.empty()) {
     state.rescan_schedule.moved = run.state.walk_began;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "backup/night/wind_down.h"
 #include "backup/rolling/review.h"
 #include "backup/run/stand_ins.h"
 
@@ -316,9 +317,12 @@ ObjectId firstSweptId(const Task& task) {
   return {};
 }
 
-RescanSchedule::Share LeftOfShare::doneOf(RescanSchedule::Share share) const {
-  std::erase_if(share, [&](uint32_t place) { return unread.contains(place) || with_findings.contains(place); });
-  return share;
+void recordShare(Planner& run, RescanSchedule::Share share, const LeftOfShare& left) {
+  RollingState& state = run.state.rolling;
+  std::erase_if(share, [&](uint32_t at) { return left.unread.contains(at) || left.with_findings.contains(at); });
+  state.advance(share, run.state.walk_began);
+  // Until a run winds down, only a silent server leaves a stretch unread.
+  if (!isWindingDown(run)) state.noteTries({left.unread.begin(), left.unread.end()}, run.state.walk_began);
 }
 
 LeftOfShare takeLeftOfShare(Planner& run) {

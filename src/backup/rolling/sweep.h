@@ -27,11 +27,11 @@ ObjectId firstSweptId(const Task& task);
 struct LeftOfShare {
   std::set<uint32_t> unread;  // in part, for a deadline or a silent server
   std::set<uint32_t> with_findings;
-
-  RescanSchedule::Share doneOf(RescanSchedule::Share share) const;
 };
 // It drops that table.
 LeftOfShare takeLeftOfShare(Planner& run);
+// Notes the looks and the tries of a share that has been swept.
+void recordShare(Planner& run, RescanSchedule::Share share, const LeftOfShare& left);
 
 void addSweepTasks(TaskKinds& kinds, Walk& walk);
 

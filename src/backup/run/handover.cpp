@@ -42,6 +42,7 @@ struct tagged::Schema<Handover> {
     visit(optional(66), &Handover::share_was_cut);
     visit(optional(67), &Handover::unreviewed);
     visit(optional(68), &Handover::lives);
+    visit(optional(69), &Handover::tries);
     visit(optional(70), &Handover::lost_wait);
     visit(optional(71), &Handover::earlier_nights);
   }

@@ -57,6 +57,7 @@ struct Handover {
   std::vector<Time> exact_looks;  // as RollingState's
   bool share_was_cut = false;     // by the deadline
   Unreviewed unreviewed;
+  std::vector<Time> tries;  // as RollingState's
   KnownOpens opens;
   std::vector<KnownPool> pools;
   uint64_t capacity = 0;                   // the size of the root's, which is all that release 0.7.0 knows of them

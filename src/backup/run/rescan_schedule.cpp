@@ -41,6 +41,10 @@ Pace paceOf(const RescanSchedule& rescan_schedule, Duration period, Time now) {
   return {toSeconds(period) - kLateness * std::min(longest, kNight), std::min(elapsed, kMostNights * kNight)};
 }
 
+void clearIfAllZero(std::vector<Time>& times) {
+  if (std::ranges::all_of(times, [](Time time) { return time == Time{}; })) times.clear();
+}
+
 }  // namespace
 
 std::optional<Time> RescanSchedule::oldestReview() const {
@@ -118,7 +122,13 @@ void RollingState::recut(const std::vector<ObjectId>& cuts) {
   // Parts of an unreviewed stretch are unreviewed, and so is what it joins. That is how the oldest look is passed on.
   RescanSchedule reviewed = rescan_schedule;
   for (uint32_t i = 0; i < reviewed.stretches.size(); ++i) reviewed.stretches[i].looked = {isUnreviewed(i) ? 0 : 1};
-  for (RescanSchedule* each : {&rescan_schedule, &exact, &reviewed}) each->recut(cuts);
+  RescanSchedule tried = rescan_schedule;
+  tries.resize(tried.stretches.size());
+  for (size_t i = 0; i < tries.size(); ++i) tried.stretches[i].looked = tries[i];
+  for (RescanSchedule* each : {&rescan_schedule, &exact, &reviewed, &tried}) each->recut(cuts);
+  tries.clear();
+  for (const RescanSchedule::Stretch& stretch : tried.stretches) tries.push_back(stretch.looked);
+  clearIfAllZero(tries);
   unreviewed.stretches.clear();
   for (uint32_t i = 0; i < reviewed.stretches.size(); ++i) {
     if (reviewed.stretches[i].looked == Time{}) unreviewed.stretches.push_back(i);
@@ -134,9 +144,34 @@ void RollingState::advance(const RescanSchedule::Share& share, Time now) {
   if (std::ranges::all_of(share, [&](uint32_t place) { return isUnreviewed(place); })) rescan_schedule.moved = moved;
   for (const uint32_t place : share) {
     if (!std::ranges::binary_search(by_status, place)) exact_looks.at(place) = now;
+    if (place < tries.size()) tries[place] = {};
+    std::erase(unreviewed.stretches, place);
+  }
+  clearIfAllZero(tries);
+  if (unreviewed.stretches.empty()) unreviewed = {};
+}
+
+void RollingState::noteTries(const RescanSchedule::Share& share, Time now) {
+  for (const uint32_t place : share) {
+    tries.resize(rescan_schedule.stretches.size());
+    tries.at(place) = now;
     std::erase(unreviewed.stretches, place);
   }
   if (unreviewed.stretches.empty()) unreviewed = {};
+}
+
+RescanSchedule::Share RollingState::dueWithTries(Duration period, Time now) const {
+  RescanSchedule::Share oldest = rescan_schedule.due(period, now);
+  if (tries.size() != rescan_schedule.stretches.size()) return oldest;
+  RescanSchedule tried = rescan_schedule;
+  for (size_t i = 0; i < tries.size(); ++i) {
+    tried.stretches[i].looked = std::max(tried.stretches[i].looked, tries[i]);
+    tried.moved = std::max(tried.moved, tries[i]);
+  }
+  RescanSchedule::Share share = tried.due(period, now);
+  std::erase_if(oldest, [&](uint32_t place) { return std::ranges::find(share, place) != share.end(); });
+  share.insert(share.end(), oldest.begin(), oldest.end());
+  return share;
 }
 
 void RollingState::chooseByStatus(Duration period, Time now) {

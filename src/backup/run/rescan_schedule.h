@@ -91,11 +91,18 @@ struct RollingState {
   bool has_reviewed_large = false;  // the directories of those stretches that have too many names for the sweep
   bool was_cut = false;             // the last share that was begun, by a deadline
   Unreviewed unreviewed;
+  // When each stretch was swept but for what a silent server has. Zero if not since its last look, and empty if none
+  // was.
+  std::vector<Time> tries;
 
   bool isUnreviewed(uint32_t place) const { return std::ranges::binary_search(unreviewed.stretches, place); }
-  // RescanSchedule::recut() and RescanSchedule::advance(), with the exact looks and what is unreviewed.
+  // RescanSchedule::recut() and RescanSchedule::advance(), with the exact looks, the tries and what is unreviewed.
   void recut(const std::vector<ObjectId>& cuts);
   void advance(const RescanSchedule::Share& share, Time now);
+  // Those stay due, but all that answers in them has had its turn.
+  void noteTries(const RescanSchedule::Share& share, Time now);
+  // RescanSchedule::due(), after the stretches whose turn it would be if tries were looks.
+  RescanSchedule::Share dueWithTries(Duration period, Time now) const;
   // Sets `by_status` to those of `due` whose exact look can wait for their next turn.
   void chooseByStatus(Duration period, Time now);
   void dropShare() {

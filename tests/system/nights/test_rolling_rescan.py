@@ -36,6 +36,14 @@ def test_the_same_command_saves_what_its_sweep_has_found(repo, source):
     judge(repo, source)
 
 
+def test_the_summary_counts_the_work_of_both_backups(repo, source):
+    churn_without_records(source, 5)
+    simfs("churn", source, "--files", 200)
+    summary = repo.backup(source, *NIGHT)
+    _, first, second = repo.json("snapshots")
+    assert summary["bytes_stored"] >= first["bytes_added"] + second["bytes_added"]
+
+
 def test_a_night_without_findings_makes_one_snapshot(repo, source):
     simfs("churn", source, "--files", 50)
     assert "sweep/strike" in [stage["name"] for stage in repo.backup(source, *NIGHT)["stages"]]

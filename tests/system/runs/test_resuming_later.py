@@ -1,6 +1,7 @@
 """A command that finishes another command's run goes on to a backup of its own."""
 
 import itertools
+from datetime import date, timedelta
 
 import pytest
 
@@ -42,12 +43,33 @@ def test_a_night_that_is_killed_at_any_checkpoint_does_not_cost_the_next(repo, o
 @pytest.mark.parametrize("days, modes", [(0, ["full"]), (1, ["full", "rescan"])])
 def test_only_an_old_run_is_followed_and_by_a_plain_backup(repo, tmp_path, days, modes):
     fill(tmp_path / "tree", 5)
-    backup = ("backup", tmp_path / "tree", *ONE, "--full", "--time", "2020-01-01")
+    backup = ("backup", tmp_path / "tree", *ONE, "--full", "--time", "30d")
     HeldRun(repo, *backup, phase="walk", committed=False).kill()
     repo.start(*backup, prefix=on_day(days)).wait()
     snapshots = repo.json("snapshots")
     assert [snapshot["mode"] for snapshot in snapshots] == modes
-    assert [snapshot["time"] < "2021" for snapshot in snapshots] == [True, False][:len(modes)]
+    lately = (date.today() - timedelta(days=2)).isoformat()
+    assert [snapshot["time"] < lately for snapshot in snapshots] == [True, False][:len(modes)]
+
+
+def test_an_import_that_is_resumed_a_day_later_makes_one_snapshot(repo, tmp_path):
+    fill(tmp_path / "tree", 5)
+    backup = ("backup", tmp_path / "tree", *ONE, "--time", "2020-01-01")
+    HeldRun(repo, *backup, phase="walk", committed=False).kill()
+    repo.start(*backup, prefix=on_day(1)).wait()
+    assert [snapshot["time"] < "2021" for snapshot in repo.json("snapshots")] == [True]
+
+
+@pytest.mark.parametrize("has_new_list", [False, True])
+def test_only_a_new_list_file_calls_for_a_further_backup(repo, tmp_path, has_new_list):
+    fill(tmp_path / "tree", 5)
+    changes = write(tmp_path / "list", b"from 0\nend 1\n")
+    backup = ("backup", tmp_path / "tree", *ONE, "--changes", changes)
+    HeldRun(repo, *backup, phase="walk", committed=False).kill()
+    if has_new_list:
+        changes.write_text("from 1\nend 2\n")
+    repo.start(*backup, prefix=on_day(1)).wait()
+    assert [snapshot["mode"] for snapshot in repo.json("snapshots")] == ["full"] + has_new_list * ["list"]
 
 
 def test_a_machine_that_waits_goes_on_to_the_commands_own_backup(repo, tmp_path):

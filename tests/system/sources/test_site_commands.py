@@ -78,6 +78,13 @@ def test_a_list_ends_with_its_command_though_that_leaves_a_job_running(repo, tre
         gate.unlink()
 
 
+def test_a_list_is_read_on_through_a_filter_that_outlives_its_command(repo, tree):
+    repo.backup(tree, *ONE, "--changes-command", "echo from; echo end 1")
+    ended = "until grep -qs ') Z' /proc/$$/stat || [ ! -e /proc/$$ ]; do sleep 0.05; done"
+    command = f"echo from 1; ({ended}; sleep 0.3; echo end 2) &"
+    assert repo.backup(tree, *ONE, "--changes-command", command)["mode"] == "list"
+
+
 def test_a_prune_while_the_list_is_read_does_no_harm(repo, tree, tmp_path):
     changes, gate = tmp_path / "list", tmp_path / "gate"
     changes.write_text("from 0\nend 1\n")
