@@ -253,11 +253,21 @@ TEST(Rolling, ASilentServerKeepsNothingElseFromItsTurn) {
     uint64_t missed = 0;
     for (int day = 0; day < 7; ++day) {
       sleepFor(24h);
-      const MemorySite::Night night = backUpAndReview(site);
-      missed += counter(night.counters, kMissedChangesCounter);
-      EXPECT_EQ(readHandover(site.repository.load(night.info)).unreviewed, Unreviewed{});
+      missed += counter(backUpAndReview(site).counters, kMissedChangesCounter);
     }
     EXPECT_EQ(missed, directories.size());
+  });
+}
+
+TEST(Rolling, AMissThatIsSavedBesideASilentServerIsNotLeft) {
+  onSite(1, {.page_entries = 64}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.patience_ms = 1000;
+    nightWithOneMiss(site);
+    filesystem.data_server_down = (filesystem.at({filesystem.at({kRoot, "a"}), "200"}).low + 1) % 4;
+    site.parameters.only_reviews = true;
+    const MemorySite::Night second = site.backUp();
+    EXPECT_EQ(counter(second.counters, kMissedChangesCounter), 1);
+    EXPECT_EQ(readHandover(site.repository.load(second.info)).unreviewed, Unreviewed{});
   });
 }
 

@@ -12,4 +12,4 @@
 
 **Costs.** While a server is down, a night sweeps up to four nights' worth. If a found file's own server dies just before the second backup, the file is no longer counted as left. Its stretch stays due.
 
-**Test.** `Rolling.ASilentServerKeepsNothingElseFromItsTurn`.
+**Tests.** `Rolling.ASilentServerKeepsNothingElseFromItsTurn` and `AMissThatIsSavedBesideASilentServerIsNotLeft`.

@@ -42,6 +42,7 @@ def test_the_summary_counts_the_work_of_both_backups(repo, source):
     summary = repo.backup(source, *NIGHT)
     _, first, second = repo.json("snapshots")
     assert summary["bytes_stored"] >= first["bytes_added"] + second["bytes_added"]
+    assert "sweep/strike" in [stage["name"] for stage in summary["stages"]]
 
 
 def test_a_night_without_findings_makes_one_snapshot(repo, source):
