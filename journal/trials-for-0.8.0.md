@@ -1,0 +1,33 @@
+# Trials of the work since 0.7.0
+
+Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from trials of the later work, which nobody outside it had tried, and then of each fix, by someone who had not written it. Every find was repeated on real processes, and passed with its trigger left out. Those that are open are in the [README](../README.md#known-issues), and [each has its entry](bugs/README.md) or is told of in that of its fix.
+
+## The later work
+
+| Trial | Held | Found |
+|---|---|---|
+| Nights by several machines under faults, with a checked record | Three storms, whose checker caught every planted fault; 30 random nights; 1.2 million files with kills | One machine's cut blamed on files; the lead went round behind a frozen server; a probe that queued behind the cap; a cut-off machine slows the others (open) |
+| Stores and ledgers behind proxies | 452 backups with an outage at a different request each; about 480 commands with late, lost and cut requests | Reading a resent part back missed a 503, and lost parity; a balancer that repeats a part (open); hollow leftovers failed `prune` and `check`; waiting sources starved a sound one; servers that return in turn (open) |
+| Restores, and the upgrade | Random trees with kills; faults of servers, walkers and jobs; seven histories of upgrades | Open runs of 0.7.0 were misread; an old veil filled the target; links after an urgent restore; a directory's time |
+
+## The fixes
+
+| Fixes | Not broken | Found |
+|---|---|---|
+| Restores across a power cut; memory; floods; caps | No exit code 0 over a wrong tree in over 100 cuts; memory; caps | Six, one of them new. The worst: a directory lost its ACL and kept its mode. Two stay open through a mount of simfs. |
+| Resent parts, large pulls, `lock`, `~lost`, last copies | Large pulls; erasures; descriptors | Five, one of them new: `copy` and `prune` stalled on a link that breaks. A reused name stays open. |
+| Pools, views, and what times prove | Views; attributes on GlusterFS; upgrades of healthy pools | Eight, five of them new. Two lost files that 0.7.0 had kept. Two stay open. |
+| The night's order, servers' lives, deadlines | 11 scenes of power cuts; 73 seeded nights; no needless second backup in about 40 | Four, all new. The worst: one dead server kept the rolling rescan from everything else. |
+
+**What that taught.** Eleven of those 23 finds were made by the fixes themselves, although each fix had passed its own tests and all earlier cases. They share a form: a new rule *replaced* an older guard, or left work due, and nobody asked what the old guard had also caught, or what work that is always due pushes aside. The first mend of resent parts had the opposite fault. It tried to detect the harm afterwards, and three ways led past it; never completing such an upload closed all but the one that Sheaf cannot see.
+
+## Not traced
+
+- When a metadata server falls silent during a night, the judge found 10 to 17 files with two names in the `partial` or `incomplete` snapshot. The next nights were right.
+- A plain user's restore of directories that are closed to their owner can exit with 1.
+- After a power cut, a resumed `--overwrite` once kept a stale hard-linked file as `changed_since`.
+- No sync lies between a restore's note and the change after it, so with several metadata servers the note might be lost alone.
+- A killed `restore --in-order`, followed by a plain restore, leaves its `.sheaf-*` folder.
+- A wholly frozen FUSE source gave no snapshot with a deadline of 100 s, also before these fixes.
+- A further backup that starts late gives its list command only half of what is left.
+- Of the checks that failed on 0.7.0, only the false gap is traced. Left are one seed of the background tasks with a lost ledger, the guest's count, the judge's excuses, a vault that refused every pull, and one failure with a hung source.
