@@ -18,8 +18,9 @@ Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from tri
 | Resent parts, large pulls, `lock`, `~lost`, last copies | Large pulls; erasures; descriptors | Five, one of them new: `copy` and `prune` stalled on a link that breaks. A reused name stays open. |
 | Pools, views, and what times prove | Views; attributes on GlusterFS; upgrades of healthy pools | Eight, five of them new. Two lost files that 0.7.0 had kept. Two stay open. |
 | The night's order, servers' lives, deadlines | 11 scenes of power cuts; 73 seeded nights; no needless second backup in about 40 | Four, all new. The worst: one dead server kept the rolling rescan from everything else. |
+| Resumed nights, alarms, a restore's lost mounts | Vanished homes; the drill of crossed mounts; `--full` across another command's deadline | [Five](bugs/commands/five-finds-in-the-last-fixes.md), three of them new. One stays open. |
 
-**What that taught.** Eleven of those 23 finds were made by the fixes themselves, although each fix had passed its own tests and all earlier cases. They share a form: a new rule *replaced* an older guard, or left work due, and nobody asked what the old guard had also caught, or what work that is always due pushes aside. The first mend of resent parts had the opposite fault. It tried to detect the harm afterwards, and three ways led past it; never completing such an upload closed all but the one that Sheaf cannot see.
+**What that taught.** Fourteen of those 28 finds were made by the fixes themselves, although each fix had passed its own tests and all earlier cases. They share a form: a new rule *replaced* an older guard, or left work due, and nobody asked what the old guard had also caught, or what work that is always due pushes aside. The first mend of resent parts had the opposite fault. It tried to detect the harm afterwards, and three ways led past it; never completing such an upload closed all but the one that Sheaf cannot see.
 
 ## Not traced
 
@@ -29,5 +30,5 @@ Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from tri
 - No sync lies between a restore's note and the change after it, so with several metadata servers the note might be lost alone.
 - A killed `restore --in-order`, followed by a plain restore, leaves its `.sheaf-*` folder.
 - A wholly frozen FUSE source gave no snapshot with a deadline of 100 s, also before these fixes.
-- A further backup that starts late gives its list command only half of what is left.
+- By reading: a further backup that starts late gives its list command only half of what is left. With under an eighth of the night left there is none, and no word of that. An outage as it opens may repeat `--full`. A busy file that is made anew each day loses its count on a pending night.
 - Of the checks that failed on 0.7.0, only the false gap is traced. Left are one seed of the background tasks with a lost ledger, the guest's count, the judge's excuses, a vault that refused every pull, and one failure with a hung source.

@@ -458,6 +458,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Commands and monitoring
 
+- [Five finds in the last fixes](commands/five-finds-in-the-last-fixes.md)
 - [An open run of 0.7.0 was misread](commands/an-open-run-of-0.7.0-was-misread.md)
 - [Alarms did not ring, and one rang for ever](commands/alarms-that-did-not-ring.md)
 - [Counts and sentences that were false](commands/counts-and-sentences-that-were-false.md)

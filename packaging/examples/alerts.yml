@@ -119,7 +119,7 @@ groups:
         annotations: {summary: "Some files of {{ $labels.source }} have waited three days for a backup: see sheaf status"}
       # By the copy's own clock, so an origin cannot quiet it with made-up dates.
       - alert: SheafCopyBehind
-        expr: time() - sheaf_last_arrival_timestamp_seconds > 36 * 3600
+        expr: time() - sheaf_last_arrival_timestamp_seconds > 36 * 3600 unless sheaf_source_unscheduled
         labels: {severity: critical}
         annotations: {summary: "No snapshot of {{ $labels.source }} has reached this copy for 36 hours"}
       - alert: SheafVaultAlarm

@@ -74,10 +74,11 @@ void failAsFull() { fail(Fault::kNoSpace, "the target is full"); }
 
 namespace {
 
-// The trouble of this machine or of a server is not a file's.
+// The trouble of this machine or of a server is not a file's. ENOTCONN may be for good, as from a user's dead FUSE
+// mount. If the target itself has died so, its sync fails before anything is reported.
 void failIfOutage(int error) {
   const bool is_cut_off = error == ESHUTDOWN || error == ECONNABORTED;
-  if (!is_cut_off && error != ENOTCONN && error != ETIMEDOUT && error != EHOSTDOWN) return;
+  if (!is_cut_off && error != ETIMEDOUT && error != EHOSTDOWN) return;
   fail(is_cut_off ? Fault::kAway : Fault::kUnavailable, "the target is out of reach: {}",
        std::generic_category().message(error));
 }

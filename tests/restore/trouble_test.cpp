@@ -7,7 +7,7 @@ namespace sheaf {
 namespace {
 
 TEST(TargetTrouble, AClientThatIsCutOffStopsTheRestoreAndBlamesNoFile) {
-  for (const auto& [error, fault] : {std::pair(ESHUTDOWN, Fault::kAway), {ENOTCONN, Fault::kUnavailable}}) {
+  for (const auto& [error, fault] : {std::pair(ESHUTDOWN, Fault::kAway), {ETIMEDOUT, Fault::kUnavailable}}) {
     simulate([&] {
       Scene scene;
       scene.make(kRoot, "file");

@@ -93,7 +93,8 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
   for (size_t sources_done = 0; next;) {
     const Run run = *std::exchange(next, std::nullopt);
     // The command that publishes last night's run goes on to open its own.
-    const bool outdated = wait && (isEnding(workspace, run) || isOlderThanCommand(run, wallClock()));
+    const bool was_ending = wait && isEnding(workspace, run);
+    const bool outdated = was_ending || (wait && isOlderThanCommand(run, wallClock()));
     const RunReport report = lend(session, runner, run, wait);
     exit = report.exit;
     const Exit told = exit == Exit::kComplete ? tellIfInTime(session, workspace, report) : Exit::kComplete;
@@ -111,7 +112,8 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
         }
       });
     }
-    if (verdict == Exit::kComplete && !(outdated && next)) verdict = told;
+    const bool is_replaced = next && (was_ending || (outdated && next->name == run.name));
+    if (verdict == Exit::kComplete && !is_replaced) verdict = told;
     if (!next && !report.failure.empty()) warn(report.failure);
   }
   return exit == Exit::kComplete ? verdict : exit;

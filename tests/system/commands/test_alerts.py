@@ -238,3 +238,17 @@ def test_views_that_cannot_be_released_fire_and_all_go_in_the_end(repo, expect, 
     repo.backup(home, *options, "--accept-new-filesystem")
     assert list(views.iterdir()) == []
     expect(repo("metrics").stdout)
+
+
+def test_one_backup_by_hand_does_not_ring_in_the_copy(repo, tmp_path, expect):
+    write(tmp_path / "home/ann/file", b"x")
+    config = write(tmp_path / "site.toml", f"[[source]]\nname = 'home'\npath = '{tmp_path}/home'\n".encode())
+    copy = tmp_path / "copy"
+    repo("init", "-r", copy)
+    repo.backup(tmp_path / "home/ann")
+    repo("backup", "-c", config)
+    repo("copy", "--to", copy)
+    repo("check", "-r", copy)
+    text = repo("metrics", "-c", config, "-r", copy).stdout
+    # The nightly source keeps arriving, and the other does not.
+    expect(text, earlier="\n".join(line for line in text.splitlines() if 'source="ann-' in line))
