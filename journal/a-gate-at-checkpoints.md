@@ -43,3 +43,9 @@ The gate counts the files of all jobs' commits in a shared mapping, so `saved=N`
 | A port was free for a moment | `free_port()`, for every proxy too |
 
 **The second reading.** Someone who had written none of it compared each changed test with the old one. Besides the repeated scenes, the power cut no longer let the run meet its dead disk, and the storms had lost their one certain crash of all machines. Both are back. Two tests now stop their run by a kill or a signal where they gave `--stop-at`; what they assert is the same.
+
+**Three more failures, in runs of CI that shared the machine.**
+
+- `test_damaged_data_never_gets_the_real_name` had a helper of its own that flipped the middle bit. In a bundle of two equal chunks that is a header which no restore reads, and the restore was rightly whole. It now uses `flip`, which had long avoided that place.
+- `test_the_cache_is_left_as_it_was` failed on two filesystems within seconds, while a second run of CI had used up the memory: 64 KiB and 4 MiB of cold files were in the cache. The likely cause, not shown: `POSIX_FADV_DONTNEED` passes over pages that the kernel is moving. The test now makes sure of its own eviction. Sheaf drops pages by the same call, so a machine without free memory may still fail it.
+- The main job's test met its limit of 600 s beside four builds, at a load of 500. Its churn goes by the second, so a starved run has more to save and to judge. Its limit is unchanged.

@@ -12,7 +12,7 @@ from mounts import Local, needs_root
 from programs import simfs
 from sample_tree import MIB, ODD_NAME, assert_same, make_many, make_tree, paths_below
 from runs.test_joiners import machine
-from trees import write
+from trees import flip, write
 
 IN_PROCESS_AND_WITH_JOBS = pytest.mark.parametrize("jobs", [(), ("--jobs", 2, "--walkers", 2)], ids=["local", "jobs"])
 
@@ -109,18 +109,11 @@ def files_in(folder):
     return [path for path in folder.rglob("*") if path.is_file()]
 
 
-def flip_a_bit(path):
-    data = bytearray(path.read_bytes())
-    data[len(data) // 2] ^= 1
-    path.chmod(0o600)
-    path.write_bytes(data)
-
-
 def test_a_damaged_catalog_costs_only_the_names_in_its_blocks(repo, tmp_path):
     source = make_many(tmp_path / "source", 20, 200)
     repo.backup(source, "--jobs", 1, "--walkers", 1)
     for segment in files_in(repo.path / "segments") + files_in(repo.path / "twin" / "segments"):
-        flip_a_bit(segment)
+        flip(segment)
     result = repo("restore", "latest", tmp_path / "out", "--json", code=3)
     assert {kind for kind, _ in remarks(result)} == {"damaged"}
     restored = files_in(tmp_path / "out")
@@ -130,7 +123,7 @@ def test_a_damaged_catalog_costs_only_the_names_in_its_blocks(repo, tmp_path):
 
 @IN_PROCESS_AND_WITH_JOBS
 def test_damaged_data_never_gets_the_real_name(repo, source, tmp_path, jobs):
-    flip_a_bit(max(files_in(repo.path / "packs"), key=os.path.getsize))
+    flip(max(files_in(repo.path / "packs"), key=os.path.getsize))
     result = repo("restore", "latest", tmp_path / "out", "--json", *jobs, code=3)
     assert remarks(result) == [("damaged", "large")]
     assert paths_below(tmp_path / "out") == [path for path in paths_below(source) if path != b"large"]

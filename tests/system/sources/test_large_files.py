@@ -6,7 +6,7 @@ import pytest
 
 from kernel import AS_RHEL8
 from mounts import Local, needs_root
-from programs import run
+from programs import run, wait_until
 from trees import MIB, allocated, assert_identical, write, write_sparse
 
 
@@ -17,7 +17,9 @@ def cached_bytes(*paths):
 def evict(path, keep=0):
     with path.open("rb", 0) as file:
         os.fsync(file.fileno())
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        # The kernel passes over pages that it is just moving, as when memory is short.
+        wait_until(lambda: os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED) or cached_bytes(path) == 0,
+                   "the eviction")
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
         file.read(keep)
 
