@@ -9,7 +9,7 @@ from urllib.parse import quote
 from xml.etree import ElementTree
 
 from harness import MOST_SECONDS, Bench, Figures, Sheaf, Simfs, Site, run, simfs
-from slow_link import slow_link
+from relays import slow_link
 
 from programs import Line
 from servers import Minio
@@ -66,7 +66,7 @@ class DatedSite(Site):
     def delayed(self) -> Iterator[None]:
         """Meanwhile each request waits 20 ms."""
         with slow_link(self.repo.folder, self.store.address, DELAY_MILLISECONDS) as link:
-            self.repo.env["SHEAF_REPOSITORY"] = self.repo.location.replace(self.store.address, link.address)
+            self.repo.env["SHEAF_REPOSITORY"] = self.repo.location.replace(self.store.address, link)
             try:
                 yield
             finally:

@@ -14,11 +14,11 @@ import copies
 import crowd
 import extremes
 import failures
-import floor
 import growth
 import large
 import latency
 import mounted
+import network
 import peers
 import rates
 import restores
@@ -29,7 +29,7 @@ import spread
 import store_failures
 from harness import Bench, Figures
 
-MODULES = (floor, mounted, large, commands, crowd, simulated, rates, latency, spread, growth, segments, extremes,
+MODULES = (network, mounted, large, commands, crowd, simulated, rates, latency, spread, growth, segments, extremes,
            peers, copies, failures, store_failures, sparing, restores)
 BENCHMARKS = {function.__name__: function for module in MODULES for function in module.BENCHMARKS}
 

@@ -3,15 +3,13 @@
 import contextlib
 import json
 import os
-import subprocess
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Iterator
 
 from harness import BIN, Bench, Figures, Simfs, run
-
-Prefix = tuple[object, ...]
+from relays import Prefix, inside, two_networks
 
 
 @dataclass(frozen=True)
@@ -34,26 +32,6 @@ def third_of_cores(theirs: bool) -> Prefix:
     return ("taskset", "-c", ",".join(map(str, (cores[:cut] if theirs else cores[cut:]) or cores)))
 
 
-def started(stack: contextlib.ExitStack, *command: object) -> int:
-    """Returns once the command has printed a line."""
-    process = stack.enter_context(subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE))
-    stack.callback(process.kill)
-    assert process.stdout and process.stdout.readline()
-    return process.pid
-
-
-def uneven_network(stack: contextlib.ExitStack, folder: Path) -> tuple[Prefix, Prefix]:
-    """What runs a command at each end. It needs root."""
-    holders = [started(stack, "unshare", "-n", "sh", "-c", "echo; exec sleep 3600") for _ in range(2)]
-    near, far = (("nsenter", "-t", holder, "-n") for holder in holders)
-    run("clang++-19", "-std=c++20", "-O2", "-o", folder / "link", Path(__file__).with_name("uneven_link.cpp"))
-    started(stack, *near, folder / "link", 1500, holders[1])
-    for end, device, host in ((near, "near", 1), (far, "far", 2)):
-        run(*end, "sh", "-c", f"ip addr add 10.9.9.{host}/24 dev {device} && ip link set lo up && "
-            f"ip link set {device} mtu 60000 txqueuelen 10000 up")
-    return near, far
-
-
 @contextlib.contextmanager
 def mounted(cluster: Simfs, point: Path, prefix: Prefix = ()) -> Iterator[Path]:
     point.mkdir()
@@ -67,7 +45,7 @@ def mounted(cluster: Simfs, point: Path, prefix: Prefix = ()) -> Iterator[Path]:
 def play(bench: Bench, scene: Scene) -> Figures:
     with contextlib.ExitStack() as stack:
         folder = stack.enter_context(bench.scratch())
-        near, far = uneven_network(stack, folder) if scene.far else ((), ())
+        near, far = map(inside, two_networks(stack, folder, "uneven_link")) if scene.far else ((), ())
         near, far = (*near, *third_of_cores(True)), (*far, *third_of_cores(False))
         cluster = Simfs(folder / "simfs", "--files", 20_000_000, "--sizes", "tiny", "--mds", 2, "--oss", 2, "--slots",
                         scene.slots, "--latency-us", scene.latency_us, *(("--host", "10.9.9.1") if scene.far else ()),

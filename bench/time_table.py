@@ -149,7 +149,7 @@ def print_limits(options: argparse.Namespace, summary: Line, capacity: float, ma
     files, changes = options.files, options.changes
     catalog = files * floor.CATALOG_BYTES_FOR_A_FILE
     operations = floor.night_operations(files, changes) if changes else floor.full_operations(files)
-    written = (changes or files) * (floor.CONTENT_BYTES_FOR_A_FILE["tiny"] + 2 * floor.CATALOG_BYTES_FOR_A_FILE)
+    written = (changes or files) * (floor.CONTENT_BYTES_FOR_A_FILE + 2 * floor.CATALOG_BYTES_FOR_A_FILE)
     # A night must read the rolling rescan's share.
     read = catalog / 6 if changes else 0
     limits = {f"Source: {operations / 1e6:,.0f} million operations at {capacity / 1e6:.1f} million a second":
