@@ -14,11 +14,15 @@ class ArrivalClock {
   // `seeming` is the present by this process's calendar, less the stamp. The bytes came after the socket was last
   // empty, which bounds the difference between the calendars.
   Duration waitOf(Duration seeming, Instant time) {
-    skew_ = std::clamp(skew_, seeming - (time - empty_at_), seeming);
+    const Duration least = seeming - (time - empty_at_);
+    // After a step, no wait is assumed. Too long a one would make a far server seem to answer at once.
+    skew_ = least - skew_ > kLeastStep ? seeming : std::clamp(skew_, least, seeming);
     return seeming - skew_;
   }
 
  private:
+  static constexpr Duration kLeastStep = 100ms;
+
   Instant empty_at_;
   Duration skew_{};
 };

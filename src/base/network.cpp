@@ -58,7 +58,10 @@ class SocketStream : public Stream {
     setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
   }
 
-  void timeArrivals() override { enable(socket_, SOL_SOCKET, SO_TIMESTAMPNS); }
+  void timeArrivals() override {
+    enable(socket_, SOL_SOCKET, SO_TIMESTAMPNS);
+    arrivals_.noteEmpty(now());
+  }
   Duration lastWait() const override { return last_wait_; }
 
  private:

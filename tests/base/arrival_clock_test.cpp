@@ -15,7 +15,7 @@ TEST(ArrivalClock, FollowsACalendarThatDiffersFromTheKernels) {
       time += until_arrival + wait;
       return clock.waitOf(skew + wait, time);
     };
-    EXPECT_LE(measure(20ms, 1ms), 21ms);
+    EXPECT_LE(measure(20ms, 1ms), 1ms);
     measure(50us, 50us);
     for (const Duration wait : {1ms, 5ms, 300ms}) EXPECT_LE(std::chrono::abs(measure(20ms, wait) - wait), 50us);
   }
