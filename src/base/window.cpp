@@ -18,6 +18,8 @@ constexpr Duration kLeastPatience = 500ms;
 // A cycle is as long as so many dips.
 constexpr int64_t kDipsInCycle = 10;
 
+uint64_t wholeMicroseconds(Duration span) { return std::max<int64_t>(span / 1us, 0); }
+
 }  // namespace
 
 // Each cycle has one. Its end is drawn, so that nothing periodic is taken for the run's doing. Separate runs draw the
@@ -42,6 +44,18 @@ Duration WindowShare::partLasts(Duration time) const {
   return (time < dip * kWindowTick ? dip : dip + length) * kWindowTick - time;
 }
 
+void LeastTrips::add(const LeastTrips& more) {
+  const auto lower = [](uint64_t& own, uint64_t other) {
+    if (other > 0 && (own == 0 || other < own)) own = other;
+  };
+  lower(way_us, more.way_us);
+  lower(request_us, more.request_us);
+}
+
+double LeastTrips::partOfWay() const {
+  return request_us == 0 ? 0 : std::min(static_cast<double>(way_us) / static_cast<double>(request_us), 1.0);
+}
+
 void Delays::add(const SliceSums& more) {
   for (SliceSums& each : slices | std::views::reverse) {
     if (each.slice != more.slice || each.kind != more.kind) continue;
@@ -57,6 +71,7 @@ void Delays::add(const Delays& more) {
   if (more.walkers > 0) own = more.own;
   for (const SliceSums& each : more.slices) add(each);
   busy_us += more.busy_us;
+  least.add(more.least);
   counters_every_us = std::max(counters_every_us, more.counters_every_us);
 }
 
@@ -73,7 +88,7 @@ Delays Window::takeDelays() {
   // To wait behind calls that hang is no wait for the window.
   const bool waits = waiting_ > 0 && overdue_ < kMostOverdue;
   delays_.held_back = share_ && (waits || (waiting_ == 0 && time - held_at_ < kJustHeld)) ? 1 : 0;
-  return std::exchange(delays_, {.own = delays_.own});
+  return std::exchange(delays_, {.own = delays_.own, .least = delays_.least});
 }
 
 // Those are overdue that have been out for one or two such spans. A dip is longer than a round trip. Calls that only
@@ -159,8 +174,11 @@ void Window::noteAnswered(Instant sent, Instant heard, Duration delay, double we
   call_time_ += (heard - sent - call_time_) / 8;
   if (!share_) return;
   delays_.busy_us += (heard - sent) / 1us;
+  delays_.least.add({.request_us = wholeMicroseconds(delay)});
   note(delays_.own, 1, toSeconds(delay) * 1e6 / weight, delays_.own == DelayKind::kCalls ? heard : sent + delay);
 }
+
+void Window::noteWay(Duration round_trip) { delays_.least.add({.way_us = wholeMicroseconds(round_trip)}); }
 
 void Window::noteLost(size_t count) {
   in_flight_ -= count;

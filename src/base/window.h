@@ -40,6 +40,17 @@ struct SliceSums {
   uint64_t square_sum = 0;  // of those logarithms, times kUnit
 };
 
+// The least round trips to a server so far, in microseconds: of an exchange that takes none of its work, and of a
+// request. They are 0 until one has been timed.
+struct LeastTrips {
+  uint64_t way_us = 0;
+  uint64_t request_us = 0;
+
+  void add(const LeastTrips& more);
+  // The part of a request's time that it spends on the way, from 0 to 1.
+  double partOfWay() const;
+};
+
 // What some walkers have seen of one server since they last said so.
 struct Delays {
   DelayKind own = DelayKind::kMetadata;  // that of the window's requests; other kinds come from a client's counters
@@ -48,6 +59,7 @@ struct Delays {
   uint64_t counters_every_us = 0;  // how often the counters are read
   uint32_t walkers = 0;            // that use the server now
   uint32_t held_back = 0;          // those of them that have just had to wait for the window
+  LeastTrips least;
 
   void add(const SliceSums& more);
   // Leaves the numbers of walkers alone.
@@ -109,6 +121,8 @@ class Window {
   }
   // A request has held its place from `sent` until `heard`. The server's part of that was `delay`.
   void noteAnswered(Instant sent, Instant heard, Duration delay, double weight = 1);
+  // An exchange that took none of the server's work.
+  void noteWay(Duration round_trip);
   // For requests that will get no answer.
   void noteLost(size_t count);
   // What a client's counters say of the requests that were answered between two readings.

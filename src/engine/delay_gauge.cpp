@@ -26,10 +26,10 @@ constexpr double kPartOfSurprise = 1.0 / 3;
 
 }  // namespace
 
-void DelayGauge::Sums::add(const SliceSums& more) {
-  count += static_cast<double>(more.count);
-  logs += static_cast<double>(more.log_sum) / SliceSums::kUnit;
-  squares += static_cast<double>(more.square_sum) / SliceSums::kUnit;
+void DelayGauge::Sums::add(const SliceSums& more, double weight) {
+  count += weight * static_cast<double>(more.count);
+  logs += weight * static_cast<double>(more.log_sum) / SliceSums::kUnit;
+  squares += weight * static_cast<double>(more.square_sum) / SliceSums::kUnit;
 }
 
 double DelayGauge::Sums::mean() const { return std::exp(logs / count) / 1e6; }

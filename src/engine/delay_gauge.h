@@ -8,8 +8,8 @@ namespace sheaf {
 class DelayGauge {
  public:
   // Of answers outside of dips, and of those in the part of a dip where the queue has had time to drain.
-  void hear(const SliceSums& sums) { fresh_.add(sums); }
-  void hearOfDip(const SliceSums& sums) { dip_.add(sums); }
+  void hear(const SliceSums& sums, double weight) { fresh_.add(sums, weight); }
+  void hearOfDip(const SliceSums& sums, double weight) { dip_.add(sums, weight); }
   void dropFresh() { fresh_ = {}; }
   void dropDip() { dip_ = {}; }
   double answersInDip() const { return dip_.count; }
@@ -43,7 +43,7 @@ class DelayGauge {
     double logs = 0;  // of microseconds
     double squares = 0;
 
-    void add(const SliceSums& more);
+    void add(const SliceSums& more, double weight);
     double mean() const;
     double deviation() const;
   };

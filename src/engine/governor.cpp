@@ -7,14 +7,25 @@
 namespace sheaf {
 namespace {
 
-// For each meter: how many of a lane's walkers use its window, and are held back.
-std::vector<Delays> usersOf(const Membership& jobs, std::vector<Delays> JobStatus::* lane, size_t meters) {
-  std::vector<Delays> users(meters);
+// A lane's walkers that use one window.
+struct Users {
+  size_t walkers = 0;
+  size_t held_back = 0;
+  double weights = 0;
+
+  double meanWeight() const { return walkers == 0 ? 1 : weights / static_cast<double>(walkers); }
+};
+
+// By meter, as `nearest` is.
+std::vector<Users> usersOf(const Membership& jobs, std::vector<Delays> JobStatus::* lane,
+                           const std::vector<double>& nearest) {
+  std::vector<Users> users(nearest.size());
   for (const Member* member : jobs.members()) {
     const std::vector<Delays>& delays = member->status.*lane;
-    for (Meter meter = 0; meter < delays.size(); ++meter) {
+    for (Meter meter = 0; meter < std::min(delays.size(), member->distances.size()); ++meter) {
       users[meter].walkers += delays[meter].walkers;
       users[meter].held_back += delays[meter].held_back;
+      users[meter].weights += delays[meter].walkers * member->distances[meter].weight(nearest[meter]);
     }
   }
   return users;
@@ -55,11 +66,16 @@ void Governor::hear(Member& member) {
   credit_.takeBack(member.status.background_credit.returned);
   for (const std::vector<Delays>* delays : {&member.status.delays, &member.status.background_delays}) {
     windows_.resize(std::max(windows_.size(), delays->size()));
-    for (Meter meter = 0; meter < delays->size(); ++meter) windows_[meter].hear((*delays)[meter]);
+    splits_.resize(windows_.size());
+    nearest_.resize(windows_.size(), Distance::nearest({}));
+    member.distances.resize(windows_.size());
+    for (Meter meter = 0; meter < delays->size(); ++meter) {
+      member.distances[meter].hear((*delays)[meter]);
+      const double weight = member.distances[meter].weight(nearest_[meter]);
+      windows_[meter].hear((*delays)[meter], weight);
+      if (delays == &member.status.delays) splits_[meter].hearOfStage((*delays)[meter], weight);
+    }
   }
-  splits_.resize(windows_.size());
-  for (Meter meter = 0; meter < member.status.delays.size(); ++meter)
-    splits_[meter].hearOfStage(member.status.delays[meter]);
   heard_.notifyAll();
 }
 
@@ -95,9 +111,24 @@ void Governor::dealCredit() {
   }
 }
 
+void Governor::findNearest() {
+  for (Meter meter = 0; meter < nearest_.size(); ++meter) {
+    const auto uses = [meter](const std::vector<Delays>& lane) {
+      return meter < lane.size() && lane[meter].walkers > 0;
+    };
+    std::vector<Distance> users;
+    for (const Member* member : jobs_.members()) {
+      if (meter < member->distances.size() && (uses(member->status.delays) || uses(member->status.background_delays)))
+        users.push_back(member->distances[meter]);
+    }
+    nearest_[meter] = Distance::nearest(users);
+  }
+}
+
 void Governor::shareWindows() {
-  const std::vector<Delays> stage = usersOf(jobs_, &JobStatus::delays, windows_.size());
-  const std::vector<Delays> background_tasks = usersOf(jobs_, &JobStatus::background_delays, windows_.size());
+  findNearest();
+  const std::vector<Users> stage = usersOf(jobs_, &JobStatus::delays, nearest_);
+  const std::vector<Users> background_tasks = usersOf(jobs_, &JobStatus::background_delays, nearest_);
   size_t all = 0;
   for (const Member* member : jobs_.members()) all += member->status.walkers;
   const Limits limits = limits_.value_or(Limits{});
@@ -117,8 +148,9 @@ void Governor::shareWindows() {
          .held_back = stage[meter].held_back + background_tasks[meter].held_back,
          .typical = typical});
     splits_[meter].tick(window.share(1, 1), time, stage[meter].walkers, background_tasks[meter].walkers > 0);
-    shares.push_back(splits_[meter].ofStage(window.share(stage[meter].walkers, all)));
-    background_shares.push_back(splits_[meter].ofBackgroundTasks(window.share(background_tasks[meter].walkers, all)));
+    const auto share_of = [&](const Users& users) { return window.share(users.walkers, all, users.meanWeight()); };
+    shares.push_back(splits_[meter].ofStage(share_of(stage[meter])));
+    background_shares.push_back(splits_[meter].ofBackgroundTasks(share_of(background_tasks[meter])));
   }
   // One walker of each machine reads its counters.
   std::set<uint64_t> machines;

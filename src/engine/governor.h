@@ -29,6 +29,7 @@ class Governor {
 
  private:
   void dealCredit();
+  void findNearest();
   void shareWindows();
   bool isCongested(Meter meter, Lane lane) const;
 
@@ -39,6 +40,7 @@ class Governor {
   CreditIssuer credit_;
   std::vector<WindowControl> windows_;  // by meter
   std::vector<WindowSplit> splits_;     // likewise
+  std::vector<double> nearest_;         // likewise; see Distance
   Signal heard_;
 };
 

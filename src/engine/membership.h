@@ -4,6 +4,7 @@
 #include <list>
 
 #include "engine/allowance.h"
+#include "engine/distance.h"
 #include "engine/link.h"
 #include "engine/run_clock.h"
 #include "engine/timing.h"
@@ -41,6 +42,7 @@ using Holders = std::map<std::string, MemberSlot*>;
 // A job that is connected to the lead.
 struct Member {
   JobStatus status;
+  std::vector<Distance> distances;   // by meter
   std::vector<WindowShare> windows;  // as it was last told
   LeadOrder order;
   Account account;

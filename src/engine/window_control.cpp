@@ -17,6 +17,11 @@ constexpr double kUsualFloor = 1e-3;
 constexpr std::array<Manner, 4> kManners{{{kUsualPart, 0}, {kUsualPart, kUsualFloor}, {0.35, 2e-3}, {0.7, 4e-3}}};
 // Reads differ in size, and calls wait for this machine too. So their delays rise long before a server is full.
 constexpr double kLeastPartOfUnevenWork = 0.3;
+// Across a network requests travel in packets, which wait for each other and for the hosts on their way long before the
+// server is full. So the run may also add this part of the way, which the server's users have to go too.
+constexpr double kPartOfWay = 0.6;
+// The way's part of a request up to which a server is near, and from which it is far.
+constexpr std::pair kDistances{0.6, 0.9};
 // Beyond this factor over the base, a dip would not drain the queue.
 constexpr double kMostOverBase = 1.8;
 
@@ -68,6 +73,11 @@ constexpr double kStepsOfFilling = 4;
 
 constexpr std::array kAllKinds{DelayKind::kMetadata, DelayKind::kData, DelayKind::kCalls};
 void smooth(double& mean, double value, double steps) { mean += (value - mean) / steps; }
+// From 0 to 1.
+double placeIn(std::pair<double, double> range, double value) {
+  return std::clamp((value - range.first) / (range.second - range.first), 0.0, 1.0);
+}
+double inSteps(double value) { return std::exp(kStepOfShares * std::round(std::log(value) / kStepOfShares)); }
 
 }  // namespace
 
@@ -75,19 +85,20 @@ Pace paceOf(const Limits& limits, Pace haste) {
   return limits.greed == Greed::kUsual ? haste : limits.greed == Greed::kGreedy ? Pace::kGreedy : Pace::kGentle;
 }
 
-void WindowControl::hear(const Delays& delays) {
+void WindowControl::hear(const Delays& delays, double weight) {
   if (delays.walkers > 0) own_ = delays.own;
   is_used_ |= delays.walkers > 0;
-  busy_ += static_cast<double>(delays.busy_us) / 1e6;
+  least_.add(delays.least);
+  busy_ += weight * static_cast<double>(delays.busy_us) / 1e6;
   if (delays.counters_every_us > 0)
     counters_every_ += (static_cast<int64_t>(delays.counters_every_us) * 1us - counters_every_) / 16;
   for (const SliceSums& each : delays.slices) {
-    if (each.kind == own_) answers_ += static_cast<double>(each.count);
+    if (each.kind == own_) answers_ += weight * static_cast<double>(each.count);
     const int64_t dip = nextDip(each.slice, dip_slices_);
     if (terms_.pace == Pace::kGreedy || each.slice < dip) {
-      gauge(each.kind).hear(each);
+      gauge(each.kind).hear(each, weight);
     } else if (dip == dip_ && each.slice >= dip + dip_slices_ / 2) {
-      gauge(each.kind).hearOfDip(each);
+      gauge(each.kind).hearOfDip(each, weight);
     }
   }
 }
@@ -116,11 +127,17 @@ double WindowControl::baseOf(DelayKind kind) const {
   return std::max(gauge(kind).base(), terms_.typical.at(static_cast<size_t>(kind)));
 }
 
-// The delay that a pace other than the greedy one allows.
-double WindowControl::aimOf(DelayKind kind) const {
+// The wait that a pace other than the greedy one may add, however near the server is.
+double WindowControl::shortWait(DelayKind kind) const {
   auto [part, floor] = kManners.at(static_cast<size_t>(terms_.pace));
   if (kind != DelayKind::kMetadata) part = std::max(part, kLeastPartOfUnevenWork);
-  return std::max(baseOf(kind) * std::min(1 + part * gauge(kind).tail(), kMostOverBase), floor);
+  return std::max(baseOf(kind) * std::min(part * gauge(kind).tail(), kMostOverBase - 1), floor - baseOf(kind));
+}
+
+// The delay that such a pace allows.
+double WindowControl::aimOf(DelayKind kind) const {
+  const double of_way = terms_.pace == Pace::kGentle ? 0 : kPartOfWay * placeIn(kDistances, least_.partOfWay());
+  return baseOf(kind) + std::max(shortWait(kind), of_way * baseOf(kind));
 }
 
 // The *room* is by how much the delay may yet grow, as a logarithm. Calls that do not steer still have their ceiling.
@@ -133,8 +150,11 @@ double WindowControl::roomOf(DelayKind kind) const {
 // The server has lately answered so many requests within the wait that the run may add. A smaller window would spare
 // its users little, so a delay that lasts has another cause.
 double WindowControl::harmlessWindow(DelayKind kind) const {
-  return terms_.pace != Pace::kGreedy && steers(kind) ? peak_rate_ * (aimOf(kind) - baseOf(kind)) : 0;
+  return terms_.pace != Pace::kGreedy && steers(kind) ? peak_rate_ * shortWait(kind) : 0;
 }
+
+// The run asks so little of the server that it cannot be the cause of a delay, and the window is kept for later.
+bool WindowControl::isIdle() const { return kMostUnused * in_flight_ < window_ && in_flight_ < harmlessWindow(own_); }
 
 // Far more than the window is in flight while walkers still go by their first shares. A new lead first hears of the
 // last one's queue, and would take that for the least delay.
@@ -158,7 +178,8 @@ bool WindowControl::readGauges() {
       if (is_first) first_read_at_ = now();
       smooth(held_for_, busy_ / std::max(answers_, 1.0), is_first ? 1 : 8);
       smooth(rate_, std::exchange(answers_, 0) / *seconds, 4);
-      peak_rate_ = std::max(rate_, peak_rate_ * std::exp(-*seconds / toSeconds(kPeakRateFades)));
+      if (!isIdle()) peak_rate_ *= std::exp(-*seconds / toSeconds(kPeakRateFades));
+      peak_rate_ = std::max(peak_rate_, rate_);
       smooth(in_flight_, std::exchange(busy_, 0) / *seconds, 4);
     }
     // A least that is too high would never show while the run fills the queue up to it.
@@ -195,15 +216,17 @@ void WindowControl::steer() {
   brake_ = std::max(std::exp(-2 * excess), kHardestBrake);
 
   const double room = std::max(roomOf(*worst), -kMostExcess);
-  const double haste = kGainOfStride * stride_ * std::clamp(room, 0.0, kLittleRoom);
+  // In a lull, the few walkers that still wait would win wide shares for all.
+  const double held = static_cast<double>(terms_.held_back) / static_cast<double>(terms_.walkers);
+  const double haste = kGainOfStride * stride_ * held * std::clamp(room, 0.0, kLittleRoom);
   const double gain = kGain / std::hypot(1, gauge(*worst).spread() / kUsualSpread);
   const double seconds = toSeconds(now() - std::exchange(steered_at_, now()));
   const double lags = std::min(seconds / (toSeconds(terms_.lag) + held_for_), 1.0);
   const double step = std::min(gain * (room + haste), kMostStep) * lags;
-  if (step < 0) {
+  if (step < 0 && !isIdle()) {
     window_ = std::max(window_ * std::exp(step), std::min(window_, std::max(deepest_cut_, harmlessWindow(*worst))));
     stride_ = std::max(stride_ + kStrideLostByACut * step, 0.0);
-  } else if (mayGrow()) {
+  } else if (step > 0 && mayGrow()) {
     window_ *= std::exp(step);
     stride_ = std::min(stride_ + step, kLongestStride);
   }
@@ -216,11 +239,10 @@ void WindowControl::endDip() {
   if (std::exchange(dip_, next) == next) return;
   const double rate = gauge(own_).answersInDip() / toSeconds(dip_slices_ * kWindowTick / 2);
   const double fall = rate > 0 ? std::log(rate_ / rate) / -std::log(kDipShare) : 1;
-  const auto [least, most] = kFallsOfRate;
-  const double drained = std::clamp((fall - least) / (most - least), 0.0, 1.0);
+  const double drained = placeIn(kFallsOfRate, fall);
   const double most_rise = std::max(kMostRiseOfBase, uncut_window_ / window_ / 2);
   for (DelayGauge& each : gauges_) each.endDip(drained, most_rise);
-  if (rate > 0) deepest_cut_ = kDeepestCut * std::min(in_flight_, window_);
+  if (rate > 0 && !isIdle()) deepest_cut_ = kDeepestCut * std::min(in_flight_, window_);
 }
 
 // Each change of these upsets the dips for a moment, so they follow loosely.
@@ -257,28 +279,26 @@ void WindowControl::tick(const Terms& terms) {
   fitTimes();
 }
 
-WindowShare WindowControl::share(size_t walkers, size_t all) const {
+WindowShare WindowControl::share(size_t walkers, size_t all, double weight) const {
   double window = window_ * brake_;
   if (terms_.most_rate > 0 && terms_.pace != Pace::kGreedy && own_ != DelayKind::kData)
     window =
         std::min(window, kWindowOverCap * static_cast<double>(terms_.most_rate) * std::max(held_for_, kUsualFloor));
-  window = std::max(std::exp(kStepOfShares * std::round(std::log(window) / kStepOfShares)), kLeastWindow);
+  window = std::max(inSteps(window), kLeastWindow);
   walkers = std::max<size_t>(walkers, 1);
-  const auto each = [&](size_t of) {
-    return static_cast<uint64_t>(window / static_cast<double>(of) * WindowShare::kUnit);
-  };
+  const auto each = [&](double of) { return static_cast<uint64_t>(window / of * WindowShare::kUnit); };
   // A walker may have too little to send for a piece that is much larger than its share, while others wait for turns.
   const double largest = std::clamp(window / static_cast<double>(walkers), kLargestPiece / 2, kLargestPiece);
   const double filled = std::min(std::ceil(kStepsOfFilling * 1.5 * in_flight_ / window) / kStepsOfFilling, 1.0);
   const double piece = std::max(std::min(window / kPieces, largest) * filled, 1.0);
   const bool has_packets = own_ != DelayKind::kCalls && terms_.most_rate == 0;
-  return {.requests = each(walkers),
+  return {.requests = each(static_cast<double>(walkers) * inSteps(weight)),
           .piece = has_packets ? static_cast<uint64_t>(piece) : 1,
           .ring_us = static_cast<uint64_t>(ring_ / 1us),
           .walkers = walkers,
           .dip_slices = terms_.pace == Pace::kGreedy ? 0 : static_cast<uint64_t>(dip_slices_),
           // All may start at once, but seldom do.
-          .newcomers = each(std::max(walkers, all / 4))};
+          .newcomers = each(static_cast<double>(std::max(walkers, all / 4)))};
 }
 
 void DelaySums::hear(std::vector<Delays>& last, std::vector<Delays> delays) {

@@ -36,7 +36,8 @@ class WindowControl {
   // one whose base was too low by chance would lose its window to the others, and the run goes at the smallest's pace.
   static Bases typicalBases(std::span<const WindowControl> windows);
 
-  void hear(const Delays& delays);
+  // `weight` is that of their job (engine/distance.h).
+  void hear(const Delays& delays, double weight = 1);
   // `time` is by the clock that the walkers have been told. Their reports of it are all in after `lag`.
   // Under a cap that is used up, `most_rate` is that cap, and otherwise 0.
   struct Terms {
@@ -49,8 +50,8 @@ class WindowControl {
     Bases typical{};
   };
   void tick(const Terms& terms);
-  // For each of so many walkers that use the server, of `all` that might.
-  WindowShare share(size_t walkers, size_t all) const;
+  // For each of so many walkers that use the server, of `all` that might. `weight` is their mean.
+  WindowShare share(size_t walkers, size_t all, double weight = 1) const;
   // Whether the server has lately been what the run waits for.
   bool congested() const { return now() < congested_until_; }
   bool isOfMetadata() const { return is_used_ && own_ != DelayKind::kData; }
@@ -60,9 +61,11 @@ class WindowControl {
   const DelayGauge& gauge(DelayKind kind) const { return gauges_.at(static_cast<size_t>(kind)); }
   bool steers(DelayKind kind) const;
   double baseOf(DelayKind kind) const;
+  double shortWait(DelayKind kind) const;
   double aimOf(DelayKind kind) const;
   double roomOf(DelayKind kind) const;
   double harmlessWindow(DelayKind kind) const;
+  bool isIdle() const;
   bool mayGrow() const;
   bool readGauges();
   void cutLongQueue();
@@ -81,6 +84,7 @@ class WindowControl {
   double uncut_window_ = 16;        // when it last had room
   double stride_ = kLongestStride;  // by how much the window has grown with hardly a cut, as a logarithm
   std::array<DelayGauge, kKinds> gauges_;
+  LeastTrips least_;
   std::array<double, kKinds> rooms_{};  // over the last readings; see roomOf()
   Instant first_read_at_;
   Instant steered_at_;

@@ -21,8 +21,8 @@ constexpr Duration kHoldMemory = 2s;
 
 }  // namespace
 
-void WindowSplit::hearOfStage(const Delays& delays) {
-  stage_us_ += delays.busy_us;
+void WindowSplit::hearOfStage(const Delays& delays, double weight) {
+  stage_us_ += weight * static_cast<double>(delays.busy_us);
   is_held_back_ |= delays.held_back > 0;
   if (delays.held_back > 0) held_back_at_ = now();
 }
@@ -30,7 +30,7 @@ void WindowSplit::hearOfStage(const Delays& delays) {
 void WindowSplit::tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_background_tasks) {
   const double seconds = std::max(toSeconds(now() - std::exchange(ticked_at_, now())), 1e-3);
   // By Little's law.
-  const double in_flight = static_cast<double>(std::exchange(stage_us_, 0)) / 1e6 / seconds;
+  const double in_flight = std::exchange(stage_us_, 0) / 1e6 / seconds;
   in_flight_ = kMemory * in_flight_ + (1 - kMemory) * in_flight;
   // What is heard now was about two ticks ago.
   allowed_ = kMemory * allowed_ + (1 - kMemory) * window.partAt(time - 2 * kWindowTick);

@@ -8,7 +8,7 @@ namespace sheaf {
 // use.
 class WindowSplit {
  public:
-  void hearOfStage(const Delays& delays);
+  void hearOfStage(const Delays& delays, double weight = 1);
   // `window` is all of it, and `time` the lead's. Without background tasks at the server, the stage's share is left as
   // it is.
   void tick(const WindowShare& window, Duration time, size_t stage_walkers, bool has_background_tasks);
@@ -21,7 +21,7 @@ class WindowSplit {
  private:
   static WindowShare scaled(WindowShare share, double part);
 
-  uint64_t stage_us_ = 0;  // the sum of its delays since the last tick
+  double stage_us_ = 0;  // the sum of its delays since the last tick
   bool is_held_back_ = false;
   Instant ticked_at_ = now();
   Instant held_back_at_ = Instant::min();

@@ -62,6 +62,19 @@ inline double uniform() { return static_cast<double>(randomNumber() >> 11) * 0x1
 inline double normal() { return std::sqrt(-2 * std::log1p(-uniform())) * std::cos(2 * std::numbers::pi * uniform()); }
 inline Duration times(Duration span, double factor) { return std::chrono::duration_cast<Duration>(span * factor); }
 
+// What one walker reports of a tick in which so many requests were in flight. `variance` is that of the
+// delays' logarithms.
+inline Delays evenDelays(Duration time, double in_flight, double delay_us, double variance = 0.3) {
+  const double count = std::ceil(in_flight * (kWindowTick / 1us) / delay_us);
+  const double log = std::log(delay_us);
+  const auto sum = [count](double each) { return static_cast<uint64_t>(count * each * SliceSums::kUnit); };
+  const SliceSums sums{.slice = time / kWindowTick,
+                       .count = static_cast<uint64_t>(count),
+                       .log_sum = sum(log),
+                       .square_sum = sum(log * log + variance)};
+  return {.slices = {sums}, .busy_us = static_cast<uint64_t>(count * delay_us), .walkers = 1};
+}
+
 class Site {
  public:
   explicit Site(const Scene& scene) : scene_(scene), runs_(scene.runs), slots_({}, std::vector<Instant>(scene.slots)) {}
@@ -74,6 +87,7 @@ class Site {
         walker.end.notify = [] {};
         run.relay.add(walker.end);
         walker.throttle.shareWindows(std::vector<WindowShare>());
+        if (!scene_.mounted) walker.throttle.window(kServer).noteWay(scene_.network);
         if (scene_.mounted && scene_.has_counters) walker.throttle.countBy([this] { return counters_; });
         fibers.spawn([&run, &walker] { report(run, walker); });
         for (size_t i = 0; i < 1 + scene_.wanted / scene_.walkers; ++i) fibers.spawn([this, &walker] { work(walker); });

@@ -1,5 +1,5 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <random>
 
@@ -76,7 +76,6 @@ TEST(Window, ANetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
   }
 }
 
-// A known issue: it is, where the network has little jitter.
 TEST(Window, AnEvenNetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
   Scene scene{.walkers = 32,
               .wanted = 1024,
@@ -91,8 +90,7 @@ TEST(Window, AnEvenNetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
               .measured = 1s};
   const double most = play(scene).share;
   scene.pace = Pace::kUsual;
-  const double usual = play(scene).share;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(usual, most * 2 / 3), "usual");
+  EXPECT_GT(play(scene).share, most * 2 / 3);
 }
 
 // Idle servers, whose round trips all take 6 ms whatever their windows. After 4 s, the first one's dips show half of
@@ -112,14 +110,7 @@ double partLeftByMisleadingDips(size_t servers) {
         const double part = control.share(1, 1).partAt(time);
         const double in_flight = window_of(control) * part;
         const double delay_us = kDelayUs * (part < 1 && &control == &controls.front() ? part_in_dips : 1);
-        const double count = std::ceil(in_flight * (kWindowTick / 1us) / delay_us);
-        const double log = std::log(delay_us);
-        const auto sum = [count](double each) { return static_cast<uint64_t>(count * each * SliceSums::kUnit); };
-        const SliceSums sums{.slice = time / kWindowTick,
-                             .count = static_cast<uint64_t>(count),
-                             .log_sum = sum(log),
-                             .square_sum = sum(log * log + 0.3)};
-        control.hear({.slices = {sums}, .busy_us = static_cast<uint64_t>(count * delay_us), .walkers = 1});
+        control.hear(evenDelays(time, in_flight, delay_us));
         control.tick({.time = time, .lag = 4 * kWindowTick, .walkers = 1, .held_back = 1, .typical = typical});
       }
     }
@@ -137,6 +128,27 @@ TEST(Window, MisleadingDipsLeaveWhatTheServerAnswersWithinTheAddedWait) { EXPECT
 
 TEST(Window, MisleadingDipsTakeNothingFromAServerThatIsAsQuickAsTheOthers) {
   EXPECT_GT(partLeftByMisleadingDips(3), 0.9);
+}
+
+// For 20 s the run has little for the server, whose delay meanwhile rises and falls for other reasons.
+TEST(Window, AnIdleServerKeepsItsWindow) {
+  runFibers(*makeVirtualDriver(1), [] {
+    WindowControl control;
+    const auto window = [&] { return static_cast<double>(control.share(1, 1).requests) / WindowShare::kUnit; };
+    const auto play_for = [&](Duration span, double wanted, double most_delay_us) {
+      for (const Instant end = now() + span; now() < end; sleepFor(kWindowTick)) {
+        const Duration time = between({}, wallClock());
+        const double part = control.share(1, 1).partAt(time);
+        const double delay_us = part == 1 && time / 1s % 2 == 0 ? most_delay_us : 3000;
+        control.hear(evenDelays(time, std::min(window() * part, wanted), delay_us));
+        control.tick({.time = time, .lag = 4 * kWindowTick, .walkers = 1, .held_back = window() < wanted ? 1U : 0U});
+      }
+    };
+    play_for(4s, 1000, 3000);
+    play_for(20s, 10, 9000);
+    play_for(1s, 10, 3000);
+    EXPECT_GT(window(), 500);
+  });
 }
 
 TEST(Window, ACutThatDoesNotLowerTheDelayIsUndone) {

@@ -124,7 +124,9 @@ void Channel::converse() {
     // A change that was given up must not land when a cut heals, long after others have finished its work.
     stream->dropUndeliveredOnClose();
     if (window_ != nullptr) stream->timeArrivals();
+    const Instant greeted = now();
     const uint64_t life = greet(*stream, reader.emplace(*stream));
+    if (window_ != nullptr) window_->noteWay(now() - stream->lastWait() - greeted);
     if (peer_.filesystem != 0) options_.lives->note({peer_.server, life});
   });
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
