@@ -11,12 +11,15 @@ namespace {
 constexpr size_t kMostFanIn = 1024;
 // Where requests are dear.
 constexpr size_t kWidestFanIn = 256;
-// Each checkpoint names all of a shard's small segments.
-constexpr size_t kMostInTier = 256;
+// A shard's merges take this part of the fan-in. Each checkpoint names all layers that they have yet to take, and the
+// run waits for the merge of those that are left when the stage ends.
+constexpr size_t kTierShare = 4;
 constexpr uint64_t kMostTieredLayer = 256 * kMiB;
 // A pass for the smallest layers takes none that is this much larger than those which it needs.
 constexpr uint64_t kLargestBystander = 16;
-constexpr uint64_t kCrumbShare = 4;
+constexpr uint64_t kCrumbShare = 2;
+// A first pass for the crumbs costs more than it saves, unless the table has so many segments' worth.
+constexpr uint64_t kLeastSegmentsToThin = 8;
 // A table gets lists once they save so many entries, in lengths of a list.
 constexpr size_t kLeastSaving = 2;
 
@@ -51,6 +54,13 @@ size_t fanInOfLastPass(uint64_t work, size_t usual) {
   return std::max<uint64_t>(usual, std::min<uint64_t>(work / kPiecesForAllCores / least_slice, kWidestFanIn));
 }
 
+// Many small groups keep the cores as busy as the pieces of a large one would, and each fetches its layers whole. They
+// must not leave the last pass more layers than it has `room` for.
+size_t fanInOfFirstPass(uint64_t work, size_t deep, size_t room, size_t usual) {
+  const uint64_t groups = std::clamp<uint64_t>(work / (2 * tableShape().segment_bytes), 1, room / 2 + 1);
+  return std::clamp(mergesFor(deep, groups), usual / kTierShare, usual);
+}
+
 struct Pass {
   size_t layers = 0;  // the smallest
   size_t fan_in = 0;
@@ -66,19 +76,21 @@ Pass choosePass(std::span<const Layer> layers, const Depths& depths, size_t dept
     if (i >= count && layers[i].workOfOne() <= work) count = i + 1;
   }
   const size_t deep = depths.of(0, count);
-  if (deep <= fan_in) return {count, fan_in};
   const uint64_t all = workOf(layers.first(count));
   const size_t last_fan_in = fanInOfLastPass(all, fan_in);
   // A layer that is far smaller than the last pass's others would cost each of its pieces a request for a few rows.
   size_t crumbs = 0;
   while (crumbs < count && layers[crumbs].workOfOne() * kCrumbShare * last_fan_in < all) ++crumbs;
-  if (deep <= last_fan_in && depths.of(0, crumbs) <= fan_in / 2) return {count, last_fan_in};
+  const bool has_crumbs = depths.of(0, crumbs) >= fan_in / kTierShare &&
+                          (deep > fan_in || all >= kLeastSegmentsToThin * tableShape().segment_bytes);
+  if (deep <= last_fan_in && !has_crumbs) return {count, last_fan_in};
   // With two passes to go, the first rewrites only as much as makes the second fit. If that is most
   // of the work it takes all of their size, since each one less saves the second pass requests.
   const size_t needed = std::max(crumbs, layersToMerge(layers.first(count), depths, last_fan_in, fan_in));
-  if (2 * workOf(layers.first(needed)) < all) count = needed;
-  while (layers[count - 1].workOfOne() / kLargestBystander > layers[needed - 1].workOfOne()) --count;
-  return {count, fan_in, /*is_last=*/false};
+  size_t first = 2 * workOf(layers.first(needed)) < all ? needed : count;
+  while (layers[first - 1].workOfOne() / kLargestBystander > layers[needed - 1].workOfOne()) --first;
+  const size_t room = last_fan_in - std::min(last_fan_in, depths.of(first, count));
+  return {first, fanInOfFirstPass(workOf(layers.first(first)), depths.of(0, first), room, fan_in), /*is_last=*/false};
 }
 
 // Makes lists of neighbours where readers would pay for overlapping ones, or the table names too many segments itself.
@@ -133,7 +145,7 @@ bool flattensInOnePass(const Stage& stage, TableId table) {
 }
 
 std::vector<Task> takeTierMerges(Tables& tables, size_t fan_in) {
-  fan_in = std::min(fan_in, kMostInTier);
+  fan_in /= kTierShare;
   std::vector<Task> tasks;
   for (auto& [id, table] : tables) {
     if (table.size() < fan_in) continue;

@@ -13,6 +13,8 @@ constexpr uint8_t kMergeKind = kFirstEngineKind;
 // pass takes the place of two.
 constexpr size_t kLeastFanIn = 64;
 size_t mergeFanIn(const Store& store);
+// Then they limit a run sooner than its cores do.
+inline bool requestsAreDear(const Store& store) { return store.requestCostBytes() >= 256 * kKiB; }
 
 // For advance(): if the table is deeper than `depth`, moves segments of it into merge tasks of
 // `stage`, keeping deletions, and returns true. Ask again after that stage. Large flat parts stay.

@@ -1,6 +1,7 @@
 #include "engine/merge_task.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "engine/layers.h"
 #include "engine/partition.h"
@@ -18,7 +19,8 @@ constexpr size_t kMostLocatedPieces = 256;
 constexpr size_t kCuttingCacheBytes = 160 * kMiB;
 constexpr uint64_t kLeastPiece = 256 * kKiB;
 constexpr uint64_t kPiecesOfHugeMerge = 256;
-constexpr uint64_t kMostRowsInPiece = 1'000'000;
+constexpr uint64_t kFewPieces = 16;
+constexpr uint64_t kMostRowsInPiece = 4'000'000;
 // A segment is too small to stay if it is less than this part of a whole one.
 constexpr uint64_t kStayingShare = 32;
 // What one task opens: in lengths of a list, and in layers.
@@ -123,33 +125,29 @@ void passOn(const Merge& merge, Table entries, Step& step) {
   step.attach(merge.output, entries);
 }
 
-uint64_t medianLayer(const Table& inputs) {
-  const std::vector<Layer> layers = layersOf(inputs);
-  return std::max<uint64_t>(layers[layers.size() / 2].work, 1);
+// Each piece makes a request for every layer, and two where a segment ends, so it takes two requests' worth from each.
+// Where that leaves too few pieces for the cores, they shrink until the requests take about as long as one's work does.
+uint64_t pieceByRequests(const Store& store, size_t depth, uint64_t whole_work) {
+  const uint64_t worth = 2 * store.requestCostBytes() * depth;
+  const double even = std::sqrt(static_cast<double>(whole_work) * static_cast<double>(worth) / kFewPieces);
+  const uint64_t for_cores =
+      requestsAreDear(store) ? static_cast<uint64_t>(even) : std::min(worth / 2, whole_work / kPiecesOfHugeMerge);
+  return std::min({worth, for_cores, 2 * largestPiece()});
 }
 
-// For a merge that the run waits for. Nothing is stored until its first pieces have arrived, so each takes only a
-// quarter of a request's worth from most layers.
-uint64_t urgentPiece(SegmentCache& cache, const Table& inputs) {
+// For a merge that the run waits for.
+uint64_t urgentPiece(SegmentCache& cache, const Table& inputs, uint64_t whole_work) {
+  const Store& store = cache.state().store;
   const uint64_t work = mergeWork(inputs);
-  const uint64_t least = std::max(work / kPiecesForAllCores, kLeastPiece);
-  const uint64_t slice = cache.state().store.requestCostBytes() / 4;
-  const uint64_t depth = overlapDepth(inputs);
   // That which fills a segment, and leaves little room for a second.
   const uint64_t segment = tableShape().segment_bytes * 9 / 10 * (16 * work / (storedBytes(inputs) + 1)) / 16 + 1;
-  const uint64_t by_requests = std::max({least, segment, slice * std::min(work / medianLayer(inputs), 4 * depth)});
+  const uint64_t for_all_cores = std::max(work / kPiecesForAllCores, segment);
+  const uint64_t least = std::min(for_all_cores, std::max(pieceWork(cache, inputs), requestsAreDear(store) ? segment : 0));
+  const uint64_t by_requests = pieceByRequests(store, overlapDepth(inputs), std::max(work, whole_work));
   // Rows that take next to no bytes still take time.
-  const uint64_t by_rows = std::max(least, work / (rowCount(inputs) / kMostRowsInPiece + 1));
-  const uint64_t most = std::max(pieceWork(cache, inputs), std::min({least, slice * depth, largestPiece()}));
-  const uint64_t piece = std::min({by_requests, by_rows, most});
-  return piece <= segment ? piece : (piece + segment / 5) / segment * segment;
-}
-
-// A huge merge is bound by the store's requests, and has pieces enough to hide their lag. So each takes up to a whole
-// request's worth from every layer.
-uint64_t pieceOfHugeMerge(SegmentCache& cache, const Table& inputs, uint64_t whole_work) {
-  const uint64_t by_requests = cache.state().store.requestCostBytes() * overlapDepth(inputs);
-  return std::min({whole_work / kPiecesOfHugeMerge, by_requests, 2 * largestPiece()});
+  const uint64_t by_rows = (work / (rowCount(inputs) + 1) + 1) * kMostRowsInPiece;
+  const uint64_t piece = std::max(std::min(std::max(least, by_requests), by_rows), kLeastPiece);
+  return piece <= segment ? piece : (piece + segment / 2) / segment * segment;
 }
 
 // If the range is too large for one step, spawns its parts.
@@ -181,15 +179,13 @@ bool spawnPieces(const Merge& merge, const Table& inputs, Step& step, Services& 
 
 void rewrite(Merge merge, const Table& inputs, Step& step, Services& services, ObjectSink& sink) {
   SegmentCache::State& cache = services.cache.state();
-  if (merge.piece == 0) {
-    merge.piece =
-        std::max(urgentPiece(services.cache, inputs), pieceOfHugeMerge(services.cache, inputs, merge.whole_work));
-  }
+  if (merge.piece == 0) merge.piece = urgentPiece(services.cache, inputs, merge.whole_work);
   const uint64_t located = storedBytes(merge.runs);
   if (merge.runs.empty() && spawnPieces(merge, inputs, step, services)) return;
   const uint64_t bytes = located > 0 ? located : std::min(storedBytes(inputs), 2 * merge.piece);
-  const Budget::Lease room = cache.pieces.take(bytes);
-  // One piece arrives while the one before is merged.
+  // One piece arrives while the one before is merged. Where that takes long, there is room for two of any size.
+  const Budget::Lease room =
+      cache.pieces.take(requestsAreDear(cache.store) ? std::min<uint64_t>(bytes, kPieceBytesAtOnce / 2) : bytes);
   Budget::Lease turn = cache.arriving.take(bytes);
   Cursor rows = scanBlocks(services.cache, inputs, merge.range, std::move(merge.runs));
   turn.release();

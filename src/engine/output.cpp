@@ -13,7 +13,6 @@ Output::Output(Program& program, const Stage& stage, Services& services, SharedB
     : services_(services),
       buffers_(buffers),
       stamp_(stage.stamp),
-      own_layers_(services.cache, stage),
       worker_(program.makeWorker(stage, *this)) {}
 
 size_t Output::weight(const Task& task) const {
@@ -56,9 +55,7 @@ Results Output::seal(PackedRows* few) {
     if (few != nullptr && rows.memoryBytes() < kFewRowBytes) {
       few->emplace(table, rows.takePacked());
     } else {
-      const Table layer = rows.drain(services_.sealer, *this);
-      if (layer.size() == 1 && !layer[0].object.empty()) own_layers_.keep(table, layer[0], objects_.back().bytes);
-      addTables(results_.tables, {{table, layer}});
+      addTables(results_.tables, {{table, rows.drain(services_.sealer, *this)}});
     }
   }
   row_bytes_ = 0;

@@ -2,7 +2,6 @@
 
 #include "base/fiber.h"
 #include "base/shared_memory.h"
-#include "engine/own_layers.h"
 #include "engine/program.h"
 
 namespace sheaf {
@@ -66,7 +65,6 @@ class Output : public ObjectSink {
   std::map<TableId, RowBuffer> rows_;
   size_t row_bytes_ = 0;
   Results results_;
-  OwnLayers own_layers_;
   Signal filled_;
   std::unique_ptr<Worker> worker_;
 };

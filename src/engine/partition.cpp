@@ -8,7 +8,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kDearRequestBytes = 256 * kKiB;
 constexpr size_t kDearInputDepth = 4;
 constexpr size_t kCheapInputDepth = 48;
 
@@ -63,7 +62,7 @@ uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalo
 }
 
 size_t inputDepth(SegmentCache& cache) {
-  return cache.state().store.requestCostBytes() >= kDearRequestBytes ? kDearInputDepth : kCheapInputDepth;
+  return requestsAreDear(cache.state().store) ? kDearInputDepth : kCheapInputDepth;
 }
 
 void moveTable(Tables& tables, TableId from, TableId to) {

@@ -211,7 +211,6 @@ void WalkerConnection::apply(Report report) {
   for (const uint64_t number : report.finished) tasks_.erase(number);
   takeBack(report.returned);
   state_.results.add(report.results);
-  writer_ = writerOf(report.results.tables).value_or(writer_);
   running_alone_ = report.starting;
   reporting_ = false;
   if (!report.finished.empty()) {

@@ -59,8 +59,6 @@ class WalkerConnection {
   bool reporting() const { return reporting_; }
   uint64_t queued() const { return busy() ? queued_ : 0; }
   uint64_t running() const { return busy() ? running_ : 0; }
-  // Of the layers that it keeps (engine/own_layers.h).
-  const std::string& writer() const { return writer_; }
   void copyTasks(std::vector<Task>& out) const;
 
   void give(std::vector<Task> tasks);
@@ -106,7 +104,6 @@ class WalkerConnection {
   uint64_t running_ = 0;
   uint64_t borrowed_ = 0;  // slots of its shared memory
   uint64_t running_alone_ = 0;
-  std::string writer_;
   std::optional<Failure> failure_;
 
   // Of its predecessors.

@@ -147,25 +147,18 @@ void WalkerPool::mergeTiers(Tables durable, ObsoleteSegments& obsolete) {
   if (!finished()) walkers_.splice(walkers_.end(), walkers_, walkers_.begin());
   Tables later = state_.results.tables;
   for (const auto& [id, table] : durable) later[id].erase(later[id].begin(), later[id].begin() + std::ssize(table));
-  const size_t fan_in = mergeFanIn(state_.store);
-  std::vector<std::pair<WalkerConnection*, std::vector<Task>>> shares;
-  for (WalkerConnection& walker : walkers_) {
-    if (walker.ready() && walker.busy())
-      shares.emplace_back(&walker, takeOwnMerges(durable, walker.writer(), fan_in, later));
-  }
-  if (shares.empty()) return;
-  shares.emplace_back(shares[0].first, takeTierMerges(durable, fan_in));
-  std::erase_if(shares, [](const auto& share) { return share.second.empty(); });
-  if (shares.empty()) return;
+  const auto isAtWork = [](const WalkerConnection& walker) { return walker.ready() && walker.busy(); };
+  const auto walker = std::ranges::find_if(walkers_, isAtWork);
+  if (walker == walkers_.end()) return;
+  std::vector<Task> merges = takeTierMerges(durable, mergeFanIn(state_.store));
+  if (merges.empty()) return;
   addTables(durable, later);
   state_.results.tables = std::move(durable);
-  for (auto& [walker, merges] : shares) {
-    // One with older rows may have been passed on by a merge, from a table that still names it.
-    Table replaced = mergedSegments(merges);
-    std::erase_if(replaced, [this](const Segment& segment) { return segment.min_stamp < state_.stamp; });
-    obsolete.watch(replaced);
-    walker->give(std::move(merges));
-  }
+  // One with older rows may have been passed on by a merge, from a table that still names it.
+  Table replaced = mergedSegments(merges);
+  std::erase_if(replaced, [this](const Segment& segment) { return segment.min_stamp < state_.stamp; });
+  obsolete.watch(replaced);
+  walker->give(std::move(merges));
 }
 
 void WalkerPool::collectReports() {

@@ -25,7 +25,7 @@ class SimStore final : public Store {
   void recall(const std::string& key, RecallTier tier) override;
   void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override;
   void remove(const std::vector<std::string>& keys) override;
-  size_t requestCostBytes() const override { return contents_->requestCostBytes(); }
+  size_t requestCostBytes() const override { return world_.hasDearRequests() ? kMiB : contents_->requestCostBytes(); }
 
   // An object can be read before it is synced. This loses those that are not.
   void losePower();

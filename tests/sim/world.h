@@ -111,6 +111,9 @@ class World {
   // Of all that was traced, and when: equal for two runs that went the same way.
   uint64_t fingerprint() const { return fingerprint_; }
 
+  // As on S3. Merges and readers then work in other ways.
+  bool hasDearRequests() const { return seed_ % 4 == 1; }
+
   const Plant plant;
   std::vector<SimProcess*> processes;  // the living ones, oldest first
   std::map<Node, int64_t> skew_seconds;

@@ -161,7 +161,7 @@ void walk(Model& model, int shards, int layers, int rows) {
   model.table = all;
 }
 
-// What walkers leave that have merged most of their own layers.
+// What shards leave that have merged most of their layers.
 TEST(Merge, TheFirstOfTwoPassesLeavesTheLargeLayersThoughTheSmallAreMore) {
   simulate(1, [] {
     Model model(1);
@@ -406,6 +406,35 @@ TEST(Merge, IsCheapInRequests) {
   });
 }
 
+// A long stage of one shard, and the crumbs of the short stages before it. All sizes are a quarter of those on S3.
+TEST(Merge, WhatAWalkLeavesIsReadAboutOnceAndInLargeRequests) {
+  simulate(1, [] {
+    const SmallTables small({.segment_bytes = 2 * kMiB});
+    Model model(1);
+    model.store.request_cost = 256 * kKiB;
+    const auto addLayer = [&](int rows) {
+      while (rows-- > 0) model.buffer.add({Model::numberKey(model.random()), randomBytes(500)});
+      model.drain();
+    };
+    for (int checkpoint = 0; checkpoint < 54; ++checkpoint) {
+      addLayer(1400);
+      Tables tables = {{0, model.table}};
+      Merger beside;
+      beside.depth = SIZE_MAX;
+      beside.first = takeTierMerges(tables);
+      model.table = tables[0];
+      beside.run(model);
+    }
+    for (int crumb = 0; crumb < 30; ++crumb) addLayer(40);
+    const uint64_t bytes = storedBytes(model.table);
+    model.store.reads = model.store.bytes_written = 0;
+    Merger().run(model);
+    EXPECT_EQ(rowCount(model.table), 54 * 1400 + 30 * 40);
+    EXPECT_LT(model.store.reads, bytes / model.store.request_cost * 3 / 2);
+    EXPECT_LT(model.store.bytes_written, bytes * 11 / 10);
+  });
+}
+
 // Each walker has stayed in one part of the keys.
 TEST(Merge, FetchesSegmentsThatFollowEachOtherSideBySide) {
   for (const uint64_t rows : {100, 3000}) {
@@ -469,9 +498,9 @@ TEST(Merge, AShardStaysSmall) {
       if (merger.first.empty()) continue;
       ++merges;
       merger.run(model);
-      EXPECT_LT(model.table.size(), 128);
+      EXPECT_LT(model.table.size(), 48);
     }
-    EXPECT_THAT(merges, testing::AllOf(testing::Ge(28), testing::Le(32)));
+    EXPECT_THAT(merges, testing::AllOf(testing::Ge(120), testing::Le(140)));
     expectUnchanged(model, Deletions::kShow);
   });
 }

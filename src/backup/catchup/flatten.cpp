@@ -31,6 +31,18 @@ void noteWantedKeys(const TaskContext& task, const Stretch& stretch, Step& step)
   });
 }
 
+void planWantedKeys(Planner& run) {
+  const CatchUpState& state = run.state.catch_up;
+  Logs logs(run.context, state);
+  const std::vector<Stretch> stretches =
+      LogCopies(run.context, logs, state.epoch, state.opened).copyRest(kLongestCopying, state.last_seen);
+  uint64_t records = 0;
+  for (const Stretch& stretch : stretches) records += stretch.to - stretch.from;
+  if (records > rowCount(run.stage.tables[kObjectsTable]) / kLeastRowsForRecord) return;
+  for (const Stretch& stretch : stretches)
+    run.stage.tasks.push_back(makeTask(BackupTask::kNoteWanted, stretch, shareOf(run.width, 8)));
+}
+
 }  // namespace
 
 bool wantsExcerpts(Planner& run) {
@@ -42,23 +54,10 @@ bool wantsExcerpts(Planner& run) {
 }
 
 void thinCatalog(Planner& run) {
-  size_t spared = 1;
+  planWantedKeys(run);
   for (const TableId id : {kNamesTable, kObjectsTable}) {
-    if (flattensInOnePass(run.stage, id)) spared = std::max(spared, overlapDepth(run.stage.tables[id]));
+    if (!flattensInOnePass(run.stage, id)) planMerge(run.stage, id, 1);
   }
-  run.mergeCatalog(std::max(spared, run.stage.merge_fan_in), 1);
-}
-
-void planWantedKeys(Planner& run) {
-  const CatchUpState& state = run.state.catch_up;
-  Logs logs(run.context, state);
-  const std::vector<Stretch> stretches =
-      LogCopies(run.context, logs, state.epoch, state.opened).copyRest(kLongestCopying, state.last_seen);
-  uint64_t records = 0;
-  for (const Stretch& stretch : stretches) records += stretch.to - stretch.from;
-  if (records > rowCount(run.stage.tables[kObjectsTable]) / kLeastRowsForRecord) return;
-  for (const Stretch& stretch : stretches)
-    run.stage.tasks.push_back(makeTask(BackupTask::kNoteWanted, stretch, shareOf(run.width, 8)));
 }
 
 void flattenCatalog(Planner& run) {

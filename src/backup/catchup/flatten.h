@@ -13,9 +13,8 @@ constexpr ExcerptTables kExcerptOfNames{kNamesTable, 0, kWantedNames, kCoveredNa
 constexpr ExcerptTables kExcerptOfObjects{kObjectsTable, kIdBytes, kWantedObjects, kCoveredObjects, kCopiedObjects};
 
 bool wantsExcerpts(Planner& run);
-// All passes but the last, so that the excerpts miss only what changes during that one.
+// Reads those records, beside the first pass of a merge that needs two.
 void thinCatalog(Planner& run);
-void planWantedKeys(Planner& run);
 // Merges a first walk's layers into one. Layers of equal size would all be rewritten by the first night that merges.
 void flattenCatalog(Planner& run);
 

@@ -40,9 +40,8 @@ BackupRows countingSkippedWriters() {
 
 BackupRows flattening() {
   return {
-    {.id = "walk/thin", .shown = "walk", .due = wantsExcerpts, .plan = thinCatalog, .repeats = true},
-    {.id = "walk/read ahead", .shown = "walk", .due = wantsExcerpts, .writes = {kWantedNames, kWantedObjects},
-     .plan = planWantedKeys},
+    {.id = "walk/thin", .shown = "walk", .due = wantsExcerpts, .writes = {kWantedNames, kWantedObjects},
+     .plan = thinCatalog},
     {.id = "walk/flatten", .shown = "walk", .due = lacksBase, .reads = {kWantedNames, kWantedObjects},
      .plan = flattenCatalog, .repeats = true},
   };

@@ -5,7 +5,8 @@
 namespace sheaf {
 namespace {
 
-// The store holds a merge's rows twice until its stage ends, so large merges take turns.
+// The store holds a merge's rows twice until its stage ends, so large merges take turns. A first backup needs as
+// much room for its twins.
 constexpr uint64_t kMergedAloneBytes = 4 * kGiB;
 // A walker fetches so much in one round trip, and few walkers get any of it. A stage to merge it takes ten.
 constexpr uint64_t kSmallInputBytes = 4 * kMiB;
@@ -32,7 +33,7 @@ bool Planner::mergeCatalog(size_t deepest, size_t wanted) {
     const size_t depth = overlapDepth(stage.tables[id]) <= deepest ? deepest : wanted;
     const uint64_t before = storedBytes(stage.tables[id]);
     planned |= planMerge(stage, id, depth, Deletions::kHide, state.base_stamp);
-    if (before - storedBytes(stage.tables[id]) > kMergedAloneBytes) break;
+    if (state.base && before - storedBytes(stage.tables[id]) > kMergedAloneBytes) break;
   }
   return planned;
 }
