@@ -21,7 +21,7 @@ size_t Output::weight(const Task& task) const {
 }
 
 std::vector<Task> Output::run(const Task& task, bool salvage, uint64_t* progress) {
-  Step step(stamp_, progress);
+  Step step(stamp_, progress, services_.sealer, *this);
   if (task.kind == kMergeKind) {
     runMerge(task, step, services_, *this);
   } else if (salvage) {

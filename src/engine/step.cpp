@@ -5,6 +5,24 @@
 #include <algorithm>
 
 namespace sheaf {
+namespace {
+
+constexpr size_t kLeastHeldBytes = 16 * kKiB;
+
+}  // namespace
+
+Step::Step(uint64_t stamp, uint64_t* progress, Sealer& sealer, ObjectSink& sink)
+    : stamp_(stamp),
+      progress_(progress),
+      sealer_(&sealer),
+      sink_(&sink),
+      most_row_bytes_(std::max(2 * tableShape().segment_bytes, kLeastHeldBytes)) {}
+
+void Step::add(TableId table, const Row& row) {
+  RowBuffer& rows = rows_[table];
+  if (rows.memoryBytes() >= most_row_bytes_) attach(table, rows.drain(*sealer_, *sink_));
+  rows.add(row);
+}
 
 std::vector<TableId> Step::writtenTables() const {
   std::vector<TableId> ids;
