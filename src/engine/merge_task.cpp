@@ -142,7 +142,8 @@ uint64_t urgentPiece(SegmentCache& cache, const Table& inputs, uint64_t whole_wo
   // That which fills a segment, and leaves little room for a second.
   const uint64_t segment = tableShape().segment_bytes * 9 / 10 * (16 * work / (storedBytes(inputs) + 1)) / 16 + 1;
   const uint64_t for_all_cores = std::max(work / kPiecesForAllCores, segment);
-  const uint64_t least = std::min(for_all_cores, std::max(pieceWork(cache, inputs), requestsAreDear(store) ? segment : 0));
+  const uint64_t least =
+      std::min(for_all_cores, std::max(pieceWork(cache, inputs), requestsAreDear(store) ? segment : 0));
   const uint64_t by_requests = pieceByRequests(store, overlapDepth(inputs), std::max(work, whole_work));
   // Rows that take next to no bytes still take time.
   const uint64_t by_rows = (work / (rowCount(inputs) + 1) + 1) * kMostRowsInPiece;

@@ -10,10 +10,7 @@ constexpr size_t kFewRowBytes = kMiB;
 }  // namespace
 
 Output::Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers)
-    : services_(services),
-      buffers_(buffers),
-      stamp_(stage.stamp),
-      worker_(program.makeWorker(stage, *this)) {}
+    : services_(services), buffers_(buffers), stamp_(stage.stamp), worker_(program.makeWorker(stage, *this)) {}
 
 size_t Output::weight(const Task& task) const {
   const size_t width = worker_->width();
