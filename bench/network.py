@@ -89,7 +89,8 @@ class NetworkSite:
     def users_p99(self, load: float, is_near: bool, seconds: float) -> float:
         """They are beside the servers, or as far from them as Sheaf is."""
         source = self.site.source
-        output = run(*(source.prefix if is_near else ()), BIN / "simfs", "load", source, "--load", load, "--seconds", seconds).out
+        place = source.prefix if is_near else ()
+        output = run(*place, BIN / "simfs", "load", source, "--load", load, "--seconds", seconds).out
         return float(json.loads(output)["p99"])
 
 
