@@ -6,13 +6,18 @@ namespace sheaf {
 
 void LaneKeeper::enclose(const std::vector<std::string>& shards, const std::vector<Checkpoint>& checkpoints) {
   enclosed_.clear();
+  started_.clear();
   for (size_t i = 0; i < shards.size(); ++i) enclosed_[shards[i]] = copyToSend(encode(checkpoints[i]));
+}
+
+void LaneKeeper::startEarly(const Stage& stage, const std::string& stage_object) {
+  started_ = sheaf::startEarly(jobs_, stage, stage_object, enclosed_);
 }
 
 void LaneKeeper::run(const StagePlan& plan, const std::string& stage_object, bool fresh,
                      const std::function<void()>& begun) {
   StageScheduler scheduler(records_, jobs_, governor_, lead_, plan, stage_object, fresh);
-  scheduler.enclose(std::exchange(enclosed_, {}));
+  scheduler.enclose(std::exchange(enclosed_, {}), std::exchange(started_, {}));
   scheduler_ = &scheduler;
   const absl::Cleanup leave = [this] { scheduler_ = nullptr; };
   for (const ShardState& state : std::exchange(early_commits_, {})) scheduler.learn(state, /*fresh=*/false);

@@ -13,6 +13,8 @@ class LaneKeeper {
 
   // Before run(): the shards' first checkpoints, of which the small ones go with their assignments.
   void enclose(const std::vector<std::string>& shards, const std::vector<Checkpoint>& checkpoints);
+  // After that, and before the stage is committed. Another enclose() calls it off.
+  void startEarly(const Stage& stage, const std::string& stage_object);
   // Returns once the plan's shards are done. `begun` is called as soon as there is a scheduler.
   void run(const StagePlan& plan, const std::string& stage_object, bool fresh, const std::function<void()>& begun);
   // During run().
@@ -37,6 +39,7 @@ class LaneKeeper {
   const std::string& lead_;
   StageScheduler* scheduler_ = nullptr;
   std::map<std::string, Bytes> enclosed_;
+  std::set<std::string> started_;
   std::optional<ShardTracker> last_shards_;
   // Heard of while there was no scheduler. The ledger may have lost them, and their jobs must then remove nothing.
   std::vector<ShardState> early_commits_;

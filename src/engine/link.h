@@ -85,6 +85,7 @@ struct Assignment {
 struct SlotOrder {
   uint32_t thieves = 0;  // how many idle jobs it should feed
   uint64_t quota = 0;    // while two jobs run the shard: the tasks to run before a commit
+  bool is_early = false;  // the lead has yet to commit the shard's stage
   // These are said once.
   std::optional<Assignment> assignment;
   std::string drop;  // a shard that is no longer its own
@@ -122,7 +123,7 @@ struct LeadOrder {
                    .outages = outages,
                    .is_cut_off = is_cut_off,
                    .has_tried = has_tried};
-    for (size_t i = 0; i < kSlots; ++i) next.slots[i] = {slots[i].thieves, slots[i].quota};
+    for (size_t i = 0; i < kSlots; ++i) next.slots[i] = {slots[i].thieves, slots[i].quota, slots[i].is_early};
     return next;
   }
 };

@@ -10,6 +10,7 @@ namespace sheaf {
 struct ShardOrder {
   uint32_t thieves = 0;
   uint64_t quota = 0;
+  bool is_early = false;
   size_t jobs = 0;  // of the run
   bool stop = false;
 };

@@ -29,7 +29,7 @@ void Slot::obey(SlotOrder order) {
   }
   if (assignment_ && order.drop == assignment_->shard.id) dropped_ = true;
   order_.thieves = order.thieves;
-  if (!dropped_) order_.quota = order.quota;
+  if (!dropped_) std::tie(order_.quota, order_.is_early) = std::pair(order.quota, order.is_early);
   pool_.changed().notifyAll();
 }
 
@@ -40,7 +40,7 @@ void Slot::stop() {
 
 // Its uploads may be what keeps the job from reaching a lead.
 void Slot::watchShard() {
-  obey({.drop = runner_.speculative() ? status().shard : ""});
+  obey({.drop = runner_.speculative() || order_.is_early ? status().shard : ""});
   while (true) {
     sleepFor(kRetryPause);
     if (!assignment_) continue;

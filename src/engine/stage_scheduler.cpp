@@ -51,6 +51,25 @@ std::vector<MemberSlot*> idleExtraSlots(const std::vector<Member*>& members) {
 
 }  // namespace
 
+std::set<std::string> startEarly(Membership& jobs, const Stage& stage, const std::string& stage_object,
+                                 const std::map<std::string, Bytes>& checkpoints) {
+  const Bytes plan = planToSend(stage, checkpoints.size());
+  std::vector<MemberSlot*> idle = idleSlots(jobs.available(), kMainSlot);
+  std::set<std::string> started;
+  for (const auto& [id, checkpoint] : checkpoints) {
+    // The store has neither yet.
+    if (idle.empty() || plan.empty() || checkpoint.empty()) continue;
+    Assignment assignment{randomNumber(), stage_object, RunRecords::newShard(stage.stamp, id)};
+    assignment.shard.checkpoint = checkpoint;
+    assignment.plan = plan;
+    idle.back()->assign(std::move(assignment));
+    idle.back()->order().is_early = true;
+    idle.pop_back();
+    started.insert(id);
+  }
+  return started;
+}
+
 StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Governor& governor, const std::string& lead,
                                const StagePlan& plan, std::string stage_object, bool fresh)
     : jobs_(jobs),
@@ -63,8 +82,11 @@ StageScheduler::StageScheduler(RunRecords& records, Membership& jobs, const Gove
       fence_after_(fresh ? now() : std::max(now(), jobs.began() + kRollCall)),
       fencer_(records, lead, [this](const Fencer::Outcome& outcome) { noteFence(outcome); }) {}
 
-void StageScheduler::enclose(std::map<std::string, Bytes> checkpoints) {
-  for (auto& [id, shard] : shards_.open()) shard.state.checkpoint = std::move(checkpoints[id]);
+void StageScheduler::enclose(std::map<std::string, Bytes> checkpoints, const std::set<std::string>& started) {
+  for (auto& [id, shard] : shards_.open()) {
+    shard.state.checkpoint = std::move(checkpoints[id]);
+    shard.free &= !started.contains(id);
+  }
 }
 
 void StageScheduler::run() {
@@ -168,6 +190,7 @@ Holders StageScheduler::findHolders() {
     const bool stalled = member->stalled_since && now() - *member->stalled_since > kRetryPause;
     const bool cut_off = any_healthy && (stalled || member->on_hung_machine);
     for (MemberSlot& slot : std::span(member->slots).subspan(slot_, lane_ == Lane::kStage ? kBackgroundSlot : 1)) {
+      if (std::exchange(slot.order().is_early, false)) member->post();
       const std::string& id = slot.status().shard;
       if (id.empty() || slot.status().speculative) continue;
       if (!cut_off && canCommit(slot) && holders.emplace(id, &slot).second) continue;

@@ -1,10 +1,17 @@
 #pragma once
 
+#include <set>
+
 #include "engine/fencer.h"
 #include "engine/governor.h"
 #include "engine/speculation.h"
 
 namespace sheaf {
+
+// Hands a new stage's shards to idle jobs while the lead is still committing it, and returns those that have found one.
+// The jobs commit nothing before the stage's scheduler runs. `checkpoints` are the copies to send, by shard.
+std::set<std::string> startEarly(Membership& jobs, const Stage& stage, const std::string& stage_object,
+                                 const std::map<std::string, Bytes>& checkpoints);
 
 // Gets one stage's shards done: decides which job works on which, and pairs idle jobs with busy ones.
 class StageScheduler {
@@ -13,8 +20,9 @@ class StageScheduler {
   StageScheduler(RunRecords& records, Membership& jobs, const Governor& governor, const std::string& lead,
                  const StagePlan& plan, std::string stage_object, bool fresh);
 
-  // Before run(): copies of the shards' first checkpoints, by name, to go with their assignments.
-  void enclose(std::map<std::string, Bytes> checkpoints);
+  // Before run(): copies of the shards' first checkpoints, by name, to go with their assignments, and the
+  // shards that startEarly() has assigned.
+  void enclose(std::map<std::string, Bytes> checkpoints, const std::set<std::string>& started);
   // Returns once every shard is done.
   void run();
   // After a member's message, or with null after one has left.
