@@ -1,6 +1,7 @@
 #include "engine/output.h"
 
-#include "engine/merge.h"
+#include "engine/merge_task.h"
+#include "engine/table_sink.h"
 
 namespace sheaf {
 namespace {
@@ -10,7 +11,11 @@ constexpr size_t kFewRowBytes = kMiB;
 }  // namespace
 
 Output::Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers)
-    : services_(services), buffers_(buffers), stamp_(stage.stamp), worker_(program.makeWorker(stage, *this)) {}
+    : services_(services),
+      buffers_(buffers),
+      stamp_(stage.stamp),
+      working_tables_(stage.working_tables),
+      worker_(program.makeWorker(stage, *this)) {}
 
 size_t Output::weight(const Task& task) const {
   const size_t width = worker_->width();
@@ -20,7 +25,8 @@ size_t Output::weight(const Task& task) const {
 std::vector<Task> Output::run(const Task& task, bool salvage, uint64_t* progress) {
   Step step(stamp_, progress, services_.sealer, *this);
   if (task.kind == kMergeKind) {
-    runMerge(task, step, services_, *this);
+    TableSink sink(*this, working_tables_, decode<Merge>(task.state).output);
+    runMerge(task, step, services_, sink);
   } else if (salvage) {
     worker_->salvage(task, step);
   } else {
@@ -52,7 +58,8 @@ Results Output::seal(PackedRows* few) {
     if (few != nullptr && rows.memoryBytes() < kFewRowBytes) {
       few->emplace(table, rows.takePacked());
     } else {
-      addTables(results_.tables, {{table, rows.drain(services_.sealer, *this)}});
+      TableSink sink(*this, working_tables_, table);
+      addTables(results_.tables, {{table, rows.drain(services_.sealer, sink)}});
     }
   }
   row_bytes_ = 0;

@@ -58,6 +58,7 @@ class Output : public ObjectSink {
   Services& services_;
   SharedBufferPool& buffers_;
   uint64_t stamp_;
+  std::vector<TableId> working_tables_;
   std::string writer_ = randomName();
   uint32_t next_object_ = 0;
   std::vector<Object> objects_;

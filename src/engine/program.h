@@ -42,6 +42,8 @@ struct Stage {
   std::string source;
   uint64_t sequence = 0;
   BackgroundTasks background_tasks = BackgroundTasks::kNone;
+  // None of their segments may outlive the run. Jobs store those as they do checkpoints (store/key.h).
+  std::vector<TableId> working_tables;
 
   bool hasWork() const { return !tasks.empty() || background_tasks == BackgroundTasks::kAwaited; }
 };

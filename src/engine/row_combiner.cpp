@@ -1,5 +1,6 @@
 #include "engine/row_combiner.h"
 
+#include "engine/table_sink.h"
 #include "table/lists.h"
 
 namespace sheaf {
@@ -26,8 +27,11 @@ Table RowCombiner::gather(Tables& tables) {
   return listed;
 }
 
-std::vector<Object> RowCombiner::seal(Results& results) {
-  for (auto& [table, rows] : std::exchange(rows_, {})) addTables(results.tables, {{table, rows.drain(sealer_, *this)}});
+std::vector<Object> RowCombiner::seal(Results& results, const std::vector<TableId>& working_tables) {
+  for (auto& [table, rows] : std::exchange(rows_, {})) {
+    TableSink sink(*this, working_tables, table);
+    addTables(results.tables, {{table, rows.drain(sealer_, sink)}});
+  }
   for (const Object& object : objects_) results.counters["bytes_stored"] += object.bytes.size();
   return std::exchange(objects_, {});
 }

@@ -18,7 +18,7 @@ class RowCombiner : private ObjectSink {
   // gatherLoose() for each table. The next seal() returns the lists.
   Table gather(Tables& tables);
   // Adds the segments to `results`, and returns the objects that hold them.
-  std::vector<Object> seal(Results& results);
+  std::vector<Object> seal(Results& results, const std::vector<TableId>& working_tables);
   void clear() { rows_.clear(); }
 
  private:

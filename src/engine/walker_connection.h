@@ -29,6 +29,7 @@ struct PoolState : PoolSetup {
   Bytes stage;
   bool bundles_packs = false;
   bool is_cold = false;
+  std::vector<TableId> working_tables;
   std::vector<Task> unassigned;  // tasks that no walker holds, oldest first
   Results results;
   uint64_t tasks_run = 0;           // over all shards
@@ -38,7 +39,7 @@ struct PoolState : PoolSetup {
   std::function<void()> changed;
 
   void sealRows() {
-    for (Object& object : rows.seal(results)) uploader.addAtOnce(std::move(object));
+    for (Object& object : rows.seal(results, working_tables)) uploader.addAtOnce(std::move(object));
   }
 };
 

@@ -25,6 +25,7 @@ void WalkerPool::begin(const Stage& stage, std::vector<Task> tasks, Results resu
     state_.stage = encode(stage);
     state_.bundles_packs = stage.bundles_packs;
     state_.is_cold = stage.is_cold;
+    state_.working_tables = stage.working_tables;
     state_.blame.clear();
   }
   state_.unassigned = std::move(tasks);

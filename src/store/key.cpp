@@ -44,4 +44,6 @@ void checkFolder(std::string_view folder) {
 // A restore's few keys with fixed names have a dash.
 bool isPassingState(std::string_view key) { return stored::kRunStates.has(key) && key.find('-') == std::string::npos; }
 
+bool isWorkingSegment(std::string_view key) { return stored::kSegments.has(key) && key.ends_with(kWorkingSuffix); }
+
 }  // namespace sheaf

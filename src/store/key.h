@@ -18,4 +18,8 @@ void checkFolder(std::string_view folder);
 // A plan or a checkpoint. Its key is random, is never written again, and is read only by whoever is told of it.
 bool isPassingState(std::string_view key);
 
+// A segment of a table that goes with its run, so that no snapshot names it. Its writer can turn to another key.
+constexpr std::string_view kWorkingSuffix = ".work";
+bool isWorkingSegment(std::string_view key);
+
 }  // namespace sheaf

@@ -12,8 +12,9 @@ class WriteBlocked : public Error {
   explicit WriteBlocked(const std::string& message) : Error(Fault::kUnavailable, message) {}
 };
 
-// The one request that a store has risked for a plan, a checkpoint, a resume point or a history is late, or has
-// not clearly succeeded. The store keeps these rare. Within the S3 store, a part spends its upload in the same way.
+// The one request that a store has risked for a plan, a checkpoint, a working segment, a resume point or a history is
+// late, or has not clearly succeeded. The store keeps these rare. Within the S3 store, a part spends its upload in the
+// same way.
 class KeySpent : public WriteBlocked {
  public:
   using WriteBlocked::WriteBlocked;

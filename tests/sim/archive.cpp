@@ -74,6 +74,7 @@ void Archive::note(const SnapshotInfo& info) { rows_.emplace(info.id, SnapshotRo
 void Archive::requireTwins(const SnapshotInfo& info) const {
   Store& store = cluster_.truth.store();
   forEachObject(store, cluster_.truth.sealer(), allEntries(cluster_.truth.load(info).tables), [&](const Segment& each) {
+    if (isWorkingSegment(each.object)) fail(Fault::kFailed, "a snapshot names the working segment {}", each.object);
     Bytes twin;
     tolerate(Fault::kNotFound, [&] { twin = store.get(twinKey(each.object)); });
     if (twin != store.get(each.object)) fail(Fault::kFailed, "{} differs from its twin", each.object);

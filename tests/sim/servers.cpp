@@ -102,7 +102,7 @@ void SimStore::put(const std::string& key, ByteView bytes) {
       write(key, bytes);
     return power_cuts_;
   };
-  if (isPassingState(key) && draws(world_, "spent key")) {
+  if ((isPassingState(key) || isWorkingSegment(key)) && draws(world_, "spent key")) {
     landLate(world_, kStore, effect);
     sleepFor(500ms);
     throw KeySpent("the store is late");
