@@ -35,10 +35,14 @@ using Probe = std::function<void(Services&, uint64_t)>;
 
 class Counting : public Program {
  public:
-  Counting(Numbers all, Probe probe, Services& services) : all_(all), probe_(std::move(probe)), services_(services) {}
+  Counting(Numbers all, Probe probe, Services& services, bool outlives_ledger)
+      : all_(all), probe_(std::move(probe)), services_(services), outlives_ledger_(outlives_ledger) {}
 
   Resumption mayResume(ByteView /*begun*/, const Stage& /*stage*/) override { return {}; }
   void advance(Stage& stage) override {
+    stage.outlives_ledger = outlives_ledger_;
+    // So that the job has reached its lead.
+    if (outlives_ledger_) sleepFor(100ms);
     if (std::exchange(stage.name, "count").empty()) return stage.tasks.push_back(makeTask(0, all_));
     if (planMerge(stage, 0, 1)) return;
     TableReader table(services_.cache, stage.tables[0]);
@@ -88,6 +92,7 @@ class Counting : public Program {
   Numbers all_;
   Probe probe_;
   Services& services_;
+  bool outlives_ledger_;
 };
 
 class WatchedLedger : public Ledger {
@@ -114,6 +119,7 @@ class SlowStore : public Store {
  public:
   void put(const std::string& key, ByteView bytes) override {
     if (key.starts_with("segments/")) sleepFor(std::exchange(next_delay, 30ms));
+    if (key.starts_with("runs/")) before_put_of_run();
     store_->put(key, bytes);
   }
   Bytes get(const std::string& key) override {
@@ -129,11 +135,13 @@ class SlowStore : public Store {
     store_->list(folder, visit);
   }
   void remove(const std::vector<std::string>& keys) override { store_->remove(keys); }
-  size_t requestCostBytes() const override { return store_->requestCostBytes(); }
+  size_t requestCostBytes() const override { return is_distant ? kMiB : store_->requestCostBytes(); }
 
   Duration next_delay = 30ms;
   std::string denied_once;
   size_t reads_of_runs = 0;
+  bool is_distant = false;
+  std::function<void()> before_put_of_run = [] {};
 
  private:
   std::unique_ptr<Store> store_ = makeMemoryStore();
@@ -174,6 +182,7 @@ class JobTest : public testing::Test, public Host {
       }
       Signal crash;
       const Probe probe = [&](Services& services, uint64_t number) {
+        ++counted_;
         if (has_outage_) services.outages->note();
         notified_.await([this] { return !gate_closed_; });
         if (number == 0) sleepFor(std::exchange(first_task_, {}));
@@ -199,9 +208,9 @@ class JobTest : public testing::Test, public Host {
     notified_.notifyAll();
   }
 
-  static ProgramFactory factory(const Probe& probe) {
-    return [probe](const std::string&, ByteView parameters, Services& services) {
-      return std::make_unique<Counting>(decode<Numbers>(parameters), probe, services);
+  static ProgramFactory factory(const Probe& probe, bool outlives_ledger = false) {
+    return [=](const std::string&, ByteView parameters, Services& services) {
+      return std::make_unique<Counting>(decode<Numbers>(parameters), probe, services, outlives_ledger);
     };
   }
   sheaf::Run open() { return openRun(workspace_, "count", "count", encode(all_)); }
@@ -239,6 +248,7 @@ class JobTest : public testing::Test, public Host {
   size_t jobs_made_ = 0;
   size_t walkers_started_ = 0;
   bool new_walkers_crawl_ = false;
+  uint64_t counted_ = 0;
   uint64_t crawled_ = 0;  // the numbers that those have counted
   std::optional<uint64_t> poison_;
   std::optional<int> kills_left_;  // if set, the poison gets its walkers killed, and they do not crash
@@ -394,6 +404,25 @@ TEST_F(JobTest, SmallPlansAndCheckpointsAreNotReadBack) {
   simulate([&] {
     expectEachOnce(finish(1));
     EXPECT_EQ(store_->reads_of_runs, 0U);
+  });
+}
+
+TEST_F(JobTest, TasksRunWhileTheirStageIsCommittedAndCountOnlyAfter) {
+  all_.to = 64;
+  store_->is_distant = true;
+  factory_ = factory({}, /*outlives_ledger=*/true);
+  size_t puts = 0;
+  simulate([&] {
+    store_->before_put_of_run = [&] {
+      // The stage's plan and its one shard.
+      if (++puts > 2) return;
+      sleepFor(1s);
+      EXPECT_EQ(counted_, all_.to);
+      EXPECT_EQ(noticed(Notice::kCheckpoint), 0U);
+      EXPECT_TRUE(RunRecords(workspace_, open()).listShards(2).empty());
+    };
+    EXPECT_EQ(counter(finish(1), "files"), all_.to);
+    EXPECT_EQ(counted_, all_.to);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "repository/holds.h"
 #include "restore/preview.h"
 #include "restore/recall.h"
+#include "store/key.h"
 #include "table/lists.h"
 #include "upkeep/check/records.h"
 #include "upkeep/copy/admission.h"

@@ -99,6 +99,7 @@ class Tally final : public Program {
       yield();
     }
     stage.outlives_ledger = shape_.outlives_ledger;
+    stage.working_tables = {kWritten};
     stage.state = encode(now().time_since_epoch().count());
     if (stage.name.empty()) {
       stage.name = "write";
@@ -225,7 +226,8 @@ void tallyWorkload(Simulation& simulation) {
                     .fan_out = world.pick(std::array{2U, 3U, 10U, 100U}),
                     .width = world.between(1, 4),
                     .row_padding = world.chance(0.5) ? 0U : 600U,
-                    .task_ns = world.spread(20ms, 1s).count()};
+                    .task_ns = world.spread(20ms, 1s).count(),
+                    .outlives_ledger = world.hasDearRequests()};
   simulation.cluster.driven = shape.entries % 4 != 0;
   tally(simulation, shape, [&](const auto& work) { simulation.nemesis.harass(work); });
 }

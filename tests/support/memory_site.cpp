@@ -1,7 +1,9 @@
 #include "support/memory_site.h"
 
+#include "backup/run/table_ids.h"
 #include "base/retry.h"
 #include "engine/local.h"
+#include "store/key.h"
 #include "support/night_digest.h"
 
 namespace sheaf {
@@ -110,6 +112,11 @@ MemorySite::Night MemorySite::backUp() {
   night.log_is_behind = !decode<BackupState>(last.state).catch_up.behind.empty();
   night.changes = oracle.changes();
   night.operations = source->operations();
+  for (const auto& [id, table] : last.tables) {
+    const bool lasts = id < kFirstScratchTable || std::ranges::count(kLostTables, id) > 0;
+    if (lasts && std::ranges::any_of(table, isWorkingSegment, &Segment::object))
+      night.broken = fmt::format("table {} has a working segment", id);
+  }
   printNightDigest(repository, last);
   return night;
 }

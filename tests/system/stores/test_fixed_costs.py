@@ -9,6 +9,8 @@ from collections import Counter
 from urllib.parse import unquote
 
 from faulty_proxy import Handler
+from programs import simfs
+from simfs_tools import judge
 from stores import test_s3_servers
 from stores.test_s3_servers import SMALL
 
@@ -27,6 +29,31 @@ def test_a_night_asks_once(saved, proxy, simfs_up):
         asked[f"LIST {listed[1]}" if listed else f"{method} {(path.split('?')[0].split('/') + [''])[2]}"] += 1
     # A run that lasts, as on a busy machine, lists them once for its forecast, and again for a resume point.
     assert asked["LIST snapshots"] <= 8 and asked["GET manifests"] <= 7 and asked["POST runs"] == 0, asked
+
+
+def test_a_small_working_segment_takes_one_request_and_a_doubt_only_costs_its_work(saved, proxy, simfs_up):
+    source = simfs_up("--files", 3000, "--sizes", "tiny")
+    saved.backup(source, *SMALL)
+    simfs("churn", source, "--files", 1000)
+    refused = []
+
+    def refuse_one(method, path):
+        if method == "PUT" and path.endswith(".work") and not refused:
+            refused.append(path)
+            return 503, "SlowDown"
+    proxy.rewrite = lambda status, headers: (status, {**headers, "server": "MinIO"})
+    proxy.requests.clear()
+    saved.backup(source, *SMALL)
+    writes = [path for method, path, _ in proxy.requests if method in ("PUT", "POST") and "/segments/" in path]
+    assert any(path.endswith(".work") for path in writes)
+    assert all((".work" in path) != ("upload" in path) for path in writes), writes
+
+    simfs("churn", source, "--files", 1000, "--seed", 2)
+    proxy.spoil_path = refuse_one
+    proxy.requests.clear()
+    assert saved.backup(source, *SMALL)["verdict"] == "complete"
+    assert [path.split("?")[0] for method, path, _ in proxy.requests if method != "GET"].count(*refused) == 1
+    judge(saved, source)
 
 
 def test_the_head_of_an_answer_is_acknowledged_at_once(saved, monkeypatch):
