@@ -45,7 +45,7 @@ void removeUnnamedSegments(Store& store, Sealer& sealer, const Snapshot& publish
   named.close();
   const auto sweep = [&](const std::string& folder) {
     std::vector<std::string> unused;
-    store.list(folder, [&](const Store::Entry& entry) {
+    listInParts(store, folder, [&](const Store::Entry& entry) {
       if (!named.contains(firstKey(entry.key))) unused.push_back(entry.key);
       if (unused.size() == kRemovalsAtOnce) store.remove(std::exchange(unused, {}));
     });

@@ -28,22 +28,21 @@ bool Roll::shows(const std::string& key, uint64_t size) {
   const std::string folder = key.substr(0, key.rfind('/') + 1);
   const auto load = [&] {
     auto names = std::make_shared<NameSet>();
-    tolerate(Fault::kUnreadable, [&] { tolerate(Fault::kDamaged, [&] { list(folder, *names); }); });
+    const auto add = [&](const Store::Entry& entry) { names->add(entry.key, entry.size); };
+    tolerate(Fault::kUnreadable, [&] { tolerate(Fault::kDamaged, [&] { listInParts(store_, folder, add); }); });
     names->close();
     return names;
   };
   return folders_.get(folder, load)->contains(key, size);
 }
 
-// Pages follow one another, so a folder of several is listed in parts.
-void Roll::list(const std::string& folder, NameSet& names) {
-  const auto add = [&](const Store::Entry& entry) { names.add(entry.key, entry.size); };
-  const std::optional<std::string> reached = store_.listSome(folder, {}, kPageKeys, add);
+void listInParts(Store& store, const std::string& folder, const std::function<void(const Store::Entry&)>& visit) {
+  const std::optional<std::string> reached = store.listSome(folder, {}, kPageKeys, visit);
   parallelFor(reached ? kDigits.size() : 0, kDigits.size(), [&](size_t i) {
     const std::string end = folder + (i + 1 < kDigits.size() ? kDigits[i + 1] : '~');
     for (std::optional<std::string> after = std::max(*reached, folder + kDigits[i]); after && *after < end;) {
-      after = store_.listSome(folder, *after, kPageKeys, [&](const Store::Entry& entry) {
-        if (entry.key < end) add(entry);
+      after = store.listSome(folder, *after, kPageKeys, [&](const Store::Entry& entry) {
+        if (entry.key < end) visit(entry);
       });
     }
   });

@@ -22,6 +22,9 @@ class NameSet {
   std::vector<uint64_t> hashes_;
 };
 
+// Store::list() for a folder of segments. Pages follow one another, so one of several is listed in parts, side by side.
+void listInParts(Store& store, const std::string& folder, const std::function<void(const Store::Entry&)>& visit);
+
 // Which objects are in the store, for one who asks about many: a folder is listed when it is first asked about, and
 // that costs a request for 1,000 objects. A listing may lag, so ask the store itself for what it does not show.
 class Roll {
@@ -33,8 +36,6 @@ class Roll {
   bool shows(const std::string& key, uint64_t size);
 
  private:
-  void list(const std::string& folder, NameSet& names);
-
   Store& store_;
   LoadingCache<NameSet> folders_{SIZE_MAX};
 };

@@ -1,3 +1,4 @@
+#include "repository/segments.h"
 #include "table/lists.h"
 
 #include "engine/partition.h"
@@ -97,6 +98,25 @@ TEST(Lists, EveryObjectIsVisitedAndOneListingShowsThem) {
       EXPECT_EQ(roll.shows(segment.object, segment.objectSize()), segment.object != cut);
     });
     EXPECT_THAT(stored, testing::IsEmpty());
+  });
+}
+
+TEST(Lists, TheUnnamedSegmentsOfALargeRunGoSideBySide) {
+  simulate(1, [] {
+    Model model(1);
+    Snapshot published{.info = {.id = randomName(), .mode = BackupMode::kLog}};
+    const std::string folder = stored::kSegments.folder(published.info.id);
+    const std::string named = folder + randomName();
+    published.tables[0] = {{.object = named}};
+    model.store.put(named, "rows");
+    for (int i = 0; i < 1600; ++i) model.store.put(folder + randomName(), "rows");
+    model.store.page_keys = 20;
+    // So the clock counts the listings in a row.
+    model.store.before = [](std::string_view call, const std::string&) { sleepFor(call == "list" ? 1s : 0s); };
+    const Instant began = now();
+    removeUnnamedSegments(model.store, model.sealer, published);
+    EXPECT_LE((now() - began) / 1s, 12);
+    EXPECT_EQ(model.store.sizeOf(folder), model.store.get(named).size());
   });
 }
 
