@@ -82,6 +82,7 @@ class ShardRunner {
   Checkpoint committed_;
   size_t committed_bytes_ = 0;  // once this turn has stored it
   FadingPeak commit_duration_{kCommitHalfLife};
+  Duration last_commit_took_{};
   bool speculative_ = false;
   bool met_quota_ = false;
   bool has_committed_ = false;  // in this turn

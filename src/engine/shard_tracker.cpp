@@ -67,14 +67,18 @@ std::vector<std::string> ShardTracker::accept(const ShardState& state, bool fres
   addCounters(counters_, state.record.counters);
   std::vector<std::string> named;
   for (size_t i = entry.state.record.spawned.size(); i < state.record.spawned.size(); ++i) {
-    if (add(state.record.spawned[i], WorkPeriod::kStolen, fresh)) named.push_back(state.record.spawned[i]);
+    const std::string& id = state.record.spawned[i];
+    if (!add(id, WorkPeriod::kStolen, fresh)) continue;
+    named.push_back(id);
+    if (const auto copy = state.stolen.find(id); copy != state.stolen.end()) open_.at(id).state.checkpoint = copy->second;
   }
   entry.state = state;
+  entry.state.stolen.clear();
   entry.free = false;
   entry.holder = state.record.fenced ? "" : state.record.writer;
   if (state.done()) {
-    open_.erase(state.id);
-    ShardState& kept = finished_.emplace(state.id, state).first->second;
+    ShardState& kept = finished_.emplace(state.id, std::move(entry.state)).first->second;
+    open_.erase(kept.id);
     if (finished_.size() > kMostCopies) Bytes().swap(kept.checkpoint);
   }
   return named;

@@ -407,6 +407,15 @@ TEST_F(JobTest, SmallPlansAndCheckpointsAreNotReadBack) {
   });
 }
 
+TEST_F(JobTest, AThiefGetsItsTasksWithItsAssignment) {
+  all_.to = 4000;
+  simulate([&] {
+    EXPECT_EQ(counter(finish(2), "files"), all_.to);
+    EXPECT_GT(noticed(Notice::kSteal), 0U);
+    EXPECT_EQ(store_->reads_of_runs, 0U);
+  });
+}
+
 TEST_F(JobTest, TasksRunWhileTheirStageIsCommittedAndCountOnlyAfter) {
   all_.to = 64;
   store_->is_distant = true;
