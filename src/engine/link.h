@@ -83,8 +83,8 @@ struct Assignment {
 };
 
 struct SlotOrder {
-  uint32_t thieves = 0;  // how many idle jobs it should feed
-  uint64_t quota = 0;    // while two jobs run the shard: the tasks to run before a commit
+  uint32_t thieves = 0;   // how many idle jobs it should feed
+  uint64_t quota = 0;     // while two jobs run the shard: the tasks to run before a commit
   bool is_early = false;  // the lead has yet to commit the shard's stage
   // These are said once.
   std::optional<Assignment> assignment;

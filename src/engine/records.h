@@ -50,7 +50,7 @@ struct ShardState {
   std::string id;
   Ledger::Version version = Ledger::kAbsent;
   ShardRecord record;
-  Bytes checkpoint;  // a copy of the record's, if that is the shard's first or last, and small
+  Bytes checkpoint;                     // a copy of the record's, if that is the shard's first or last, and small
   std::map<std::string, Bytes> stolen;  // likewise, of the shards that its commit has spawned
 
   bool done() const { return record.tasks == 0; }

@@ -70,7 +70,8 @@ std::vector<std::string> ShardTracker::accept(const ShardState& state, bool fres
     const std::string& id = state.record.spawned[i];
     if (!add(id, WorkPeriod::kStolen, fresh)) continue;
     named.push_back(id);
-    if (const auto copy = state.stolen.find(id); copy != state.stolen.end()) open_.at(id).state.checkpoint = copy->second;
+    if (const auto copy = state.stolen.find(id); copy != state.stolen.end())
+      open_.at(id).state.checkpoint = copy->second;
   }
   entry.state = state;
   entry.state.stolen.clear();

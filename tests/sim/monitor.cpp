@@ -41,7 +41,8 @@ void Monitor::watchShard(const std::string& key) {
   world_.trace("{} {} {}: generation {}, {} tasks, {} spawned, checkpoint {}{}", record.writer,
                record.fenced ? "fences" : "commits", key, record.generation, record.tasks, record.spawned.size(),
                record.checkpoint, current ? "" : " (stale)");
-  if (run.live() && key >= records.shardKey(run.stamp + 1, "")) world_.complain("a shard was committed before its stage");
+  if (run.live() && key >= records.shardKey(run.stamp + 1, ""))
+    world_.complain("a shard was committed before its stage");
   if (!current) return;
   committed(records.get<Checkpoint>(record.checkpoint));
   if (record.tasks == 0 && world_.plant == Plant::kListLosesSegment) shortenList(run.id, record.checkpoint);

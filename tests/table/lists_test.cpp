@@ -1,7 +1,7 @@
-#include "repository/segments.h"
 #include "table/lists.h"
 
 #include "engine/partition.h"
+#include "repository/segments.h"
 #include "table/model.h"
 #include "table/roll.h"
 
