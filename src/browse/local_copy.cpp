@@ -1,9 +1,7 @@
 #include "browse/local_copy.h"
 
-#include <fcntl.h>
-#include <sys/statvfs.h>
-
 #include "base/error.h"
+#include "base/spill_file.h"
 #include "store/forwarding.h"
 
 namespace sheaf {
@@ -112,11 +110,8 @@ bool LocalCopy::read(const Page& page, uint64_t offset, uint64_t size, Bytes& ou
 
 // Without room for the copy, reading is only slower.
 void LocalCopy::open() {
-  const char* folder = std::getenv("TMPDIR");
-  file_ = Descriptor(::open(folder != nullptr ? folder : "/var/tmp", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  struct statvfs space{};
-  const uint64_t room = file_ && fstatvfs(file_.get(), &space) == 0 ? space.f_bavail * space.f_frsize / 4 : 0;
-  slots_ = std::min(room, most_bytes_) / kPageBytes;
+  file_ = openTemporaryFile();
+  slots_ = std::min(freeBytesBeside(file_) / 4, most_bytes_) / kPageBytes;
 }
 
 void LocalCopy::keep(const Page& page, ByteView bytes) {

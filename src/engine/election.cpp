@@ -1,28 +1,13 @@
 #include "engine/election.h"
 
-#include <absl/strings/str_split.h>
-
 #include "base/warnings.h"
 #include "engine/lead.h"
 
 namespace sheaf {
 namespace {
 
-constexpr unsigned kSparePorts = 64;
 constexpr Duration kWarnOfLeadAfter = 10s;
 constexpr size_t kMostOwnDials = 40;
-
-// The lead of another run on this machine may have the port, since one configuration serves all commands.
-std::unique_ptr<Listener> listenFrom(Network& network, const std::string& address) {
-  const size_t digits = address.rfind(':') + 1;
-  const unsigned first = std::stoul(address.substr(digits));
-  std::unique_ptr<Listener> listener;
-  for (unsigned port = first; first != 0 && port <= std::min<unsigned>(first + kSparePorts, UINT16_MAX); ++port) {
-    tolerate(Fault::kFailed, [&] { listener = network.listen(address.substr(0, digits) + std::to_string(port)); });
-    if (listener) return listener;
-  }
-  return network.listen(address);
-}
 
 // A ledger that was emptied counts its runs anew, so a greater serial tells only where the earlier ids do not reach.
 bool comesAfter(const Run& latest, const Run& run) {
@@ -31,12 +16,13 @@ bool comesAfter(const Run& latest, const Run& run) {
 
 }  // namespace
 
-Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host,
+Election::Election(Workspace& workspace, const Run& run, const JobOptions& options, JobPort& port, SharedReads* cache,
                    Reachability& reachability, RunClock& clock, const ProgramFactory& factory)
     : workspace_(workspace),
       run_(run),
       options_(options),
-      host_(host),
+      port_(port),
+      cache_(cache),
       reachability_(reachability),
       clock_(clock),
       factory_(factory),
@@ -88,11 +74,8 @@ Election::Claim Election::claimTo(const Versioned<LeadRecord>& lead, Instant sea
 }
 
 LeadRecord Election::stand(const Versioned<LeadRecord>& last, Claim claim) {
-  std::unique_ptr<Listener> listener = listenFrom(host_.network(), options_.listen);
-  LeadRecord record{options_.name, "", randomNumber()};
-  for (const std::string& host : options_.advertised_hosts) {
-    record.address += fmt::format("{}{}:{}", record.address.empty() ? "" : ",", host, listener->port());
-  }
+  std::unique_ptr<Listener> listener = port_.listen(JobPort::kLead);
+  LeadRecord record{options_.name, port_.addresses(), randomNumber()};
   record.time = clock_.read();
   record.machine = options_.machine;
   record.ousted = claim == Claim::kOusting;
@@ -110,18 +93,9 @@ LeadRecord Election::stand(const Versioned<LeadRecord>& last, Claim claim) {
 
 std::unique_ptr<Link> Election::dial(const LeadRecord& lead) {
   const std::string& addresses = lead.address;
-  std::vector<std::string> choices = absl::StrSplit(addresses, ',');
-  // A firewall may close a machine's own address to it.
-  if (lead.machine == options_.machine && options_.listen.starts_with("0.0.0.0:")) {
-    choices.push_back("127.0.0.1" + addresses.substr(addresses.rfind(':')));
-  }
-  const std::string& address = choices[dials_failed_ % choices.size()];
-  std::unique_ptr<Link> link;
-  tolerate(Fault::kUnavailable, [&] {
-    within(kConnectTimeout, [&] {
-      link = std::make_unique<Link>(host_.network().connect(address), link_sealer_, linkName(run_), false);
-    });
-  });
+  const std::vector<std::string> choices = port_.choicesOf(addresses, lead.machine);
+  std::unique_ptr<Link> link =
+      port_.dial(choices[dials_failed_ % choices.size()], JobPort::kLead, link_sealer_, linkName(run_));
   if (link || addresses != unanswered_) {
     unanswered_since_ = now();
     unanswered_dials_ = 0;
@@ -156,7 +130,7 @@ void Election::serve() {
     elected_.await([this] { return listener_ != nullptr; });
     try {
       if (lead({workspace_, run_, factory_, *listener_, link_sealer_, clock_, won_,
-                options_.checkpoint_interval_ms * 1ms, reachability_.sharedOutages()}) == LeadEnd::kResigned)
+                options_.checkpoint_interval_ms * 1ms, reachability_.sharedOutages(), cache_}) == LeadEnd::kResigned)
         abstain();
     } catch (const Error& error) {
       if (error.fault() != Fault::kUnavailable) throw;

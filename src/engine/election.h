@@ -1,9 +1,9 @@
 #pragma once
 
-#include "engine/job.h"
-#include "engine/link.h"
+#include "engine/job_port.h"
 #include "engine/reachability.h"
 #include "engine/run_clock.h"
+#include "table/shared_reads.h"
 
 namespace sheaf {
 
@@ -16,8 +16,8 @@ struct NewEpoch : std::exception {
 // Finds a job its lead, and takes the role when nobody has it. Two leads at once are harmless.
 class Election {
  public:
-  Election(Workspace& workspace, const Run& run, const JobOptions& options, Host& host, Reachability& reachability,
-           RunClock& clock, const ProgramFactory& factory);
+  Election(Workspace& workspace, const Run& run, const JobOptions& options, JobPort& port, SharedReads* cache,
+           Reachability& reachability, RunClock& clock, const ProgramFactory& factory);
 
   // Waits for a link to a lead, which may be this job. If the run ends first, sets `ended` instead.
   // Throws NewEpoch.
@@ -40,7 +40,8 @@ class Election {
   Workspace& workspace_;
   const Run& run_;
   const JobOptions& options_;
-  Host& host_;
+  JobPort& port_;
+  SharedReads* cache_;
   Reachability& reachability_;
   RunClock& clock_;
   const ProgramFactory& factory_;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "base/process.h"
+#include "base/spill_file.h"
 #include "engine/task.h"
+#include "store/store.h"
 
 namespace sheaf {
 
@@ -31,6 +33,12 @@ struct Notice {
   bool of_background_tasks = false;  // its shard is, and its phase is theirs
 };
 
+// For a job's part of the run's cache (engine/cache/run_cache.h).
+struct CachePlace {
+  Store& store;  // the workspace's, by a client whose reads do not queue behind the job's uploads
+  std::unique_ptr<SpillFile> file;
+};
+
 // The machine that a job runs on: real processes and sockets, or a simulator's.
 class Host {
  public:
@@ -38,6 +46,8 @@ class Host {
   // A process that calls runWalker() on the other end of its stream.
   virtual std::unique_ptr<Process> startWalker() = 0;
   virtual Network& network() = 0;
+  // Nothing where the store's requests are cheap.
+  virtual std::optional<CachePlace> cachePlace() { return std::nullopt; }
   // It must not wait.
   virtual void notify(const Notice& notice) = 0;
 };

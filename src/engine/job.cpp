@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/blocking.h"
+#include "engine/cache/run_cache.h"
 #include "engine/election.h"
 #include "engine/resume_points.h"
 #include "engine/slot.h"
@@ -23,18 +24,19 @@ constexpr Duration kPatienceForAWalker = 2s;
 class Job::State {
  public:
   State(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory,
-        RunClock& clock)
+        RunClock& clock, JobPort& port)
       : run_(run),
         options_(std::move(options)),
         host_(host),
         records_(workspace, run),
         reachability_(host),
         clock_(clock),
+        cache_(openCache(port, workspace.sealer)),
         shared_(setUp(workspace, Lane::kStage)),
         shared_for_background_tasks_(setUp(workspace, Lane::kBackgroundTasks)),
         main_(shared_, options_.walkers),
         background_tasks_(shared_for_background_tasks_, options_.walkers),
-        election_(workspace, run_, options_, host, reachability_, clock_, factory) {
+        election_(workspace, run_, options_, port, cache_.get(), reachability_, clock_, factory) {
     while (extras_.size() + 1 < kBackgroundSlot) extras_.emplace_back(shared_, 1);
   }
 
@@ -66,6 +68,11 @@ class Job::State {
   }
 
  private:
+  std::unique_ptr<RunCache> openCache(JobPort& port, const Sealer& sealer) {
+    std::optional<CachePlace> place = host_.cachePlace();
+    return place ? std::make_unique<RunCache>(place->store, std::move(place->file), port, sealer, run_) : nullptr;
+  }
+
   Slot::Job setUp(Workspace& workspace, Lane lane) {
     return {records_,
             {host_,
@@ -73,7 +80,8 @@ class Job::State {
              workspace.sealer,
              reachability_,
              lane == Lane::kStage ? credit_ : background_credit_,
-             {run_.id, run_.kind, run_.parameters, options_.checkpoint_interval_ms}},
+             {run_.id, run_.kind, run_.parameters, options_.checkpoint_interval_ms},
+             cache_.get()},
             {options_.name, options_.checkpoint_interval_ms * 1ms, options_.charted,
              [this, lane](const ShardState& state) { noteCommit(lane, state); }},
             [this] { sendStatusSoon(); },
@@ -164,6 +172,7 @@ class Job::State {
     status_.machine = options_.machine;
     status_.watches = options_.watches;
     status_.walkers = options_.walkers;
+    if (cache_ && !cache_->self().addresses.empty()) status_.home = cache_->self();
     status_.last_outage = std::exchange(last_outage_, std::nullopt);
     if (status_.last_outage) status_.last_outage->ago_ms += (now() - outage_heard_at_) / 1ms;
     status_.ledger_ms = reachability_.ledgerTime().value() / 1ms;
@@ -192,6 +201,7 @@ class Job::State {
       status_.committed.clear();
       status_.background_tasks_committed.clear();
       status_.last_outage.reset();
+      status_.home.reset();
       status_due_ = false;
       link.send(message);
       const Duration pause = std::min(windowTick(jobs_), kHeartbeat);
@@ -212,6 +222,7 @@ class Job::State {
       background_credit_.grant(order.background_credit);
       background_credit_.shareWindows(std::move(order.background_windows), order.time);
       jobs_ = order.jobs;
+      if (cache_) cache_->meet(order.homes);
       clock_.hear(order.time, order.is_true_time);
       reachability_.outages().obey(order.outages);
       has_tried_ = order.has_tried;
@@ -261,6 +272,7 @@ class Job::State {
   RunRecords records_;
   Reachability reachability_;
   RunClock& clock_;
+  std::unique_ptr<RunCache> cache_;
   Signal changed_;
   CreditRelay credit_{changed_};
   CreditRelay background_credit_{changed_};
@@ -285,10 +297,10 @@ class Job::State {
 };
 
 Job::Job(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory)
-    : clock_(run.started, options.drives) {
+    : clock_(run.started, options.drives), port_(std::make_unique<JobPort>(host.network(), options)) {
   begin_ = [&, run = run, options = std::move(options)](uint64_t epoch) mutable {
     run.epoch = epoch;
-    return std::make_unique<State>(workspace, run, options, host, factory, clock_);
+    return std::make_unique<State>(workspace, run, options, host, factory, clock_, *port_);
   };
   state_ = begin_(run.epoch);
 }

@@ -11,7 +11,7 @@ namespace sheaf {
 struct JobOptions {
   std::string name;  // unique, and telling to a user
   uint32_t walkers = 1;
-  std::string listen;                         // "host:port", used while it is the lead
+  std::string listen;                         // "host:port", for the lead and the cache
   std::vector<std::string> advertised_hosts;  // how other jobs may reach that
   bool watches = false;                       // whether the host gets the run's notices
   uint64_t checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
@@ -19,6 +19,8 @@ struct JobOptions {
   uint64_t machine = randomNumber();  // equal for the jobs of one command, which share their mounts
   bool drives = true;                 // its command does, and so its clock is the run's (engine/run_clock.h)
 };
+
+class JobPort;
 
 // A job daemon: works on whatever shard the lead assigns, and becomes the lead when there is none.
 class Job {
@@ -40,6 +42,7 @@ class Job {
 
   std::function<std::unique_ptr<State>(uint64_t epoch)> begin_;
   RunClock clock_;
+  std::unique_ptr<JobPort> port_;
   std::optional<bool> stops_all_;  // once it is told to stop
   std::unique_ptr<State> state_;
 };

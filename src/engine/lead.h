@@ -3,6 +3,7 @@
 #include "base/network.h"
 #include "engine/records.h"
 #include "engine/run_clock.h"
+#include "table/shared_reads.h"
 
 namespace sheaf {
 
@@ -16,6 +17,7 @@ struct LeadTerm {
   Versioned<LeadRecord> record;  // as this job has just committed it
   Duration checkpoint_interval;
   std::shared_ptr<OutageClock> outages;  // the job's
+  SharedReads* cache = nullptr;          // likewise, if it has one
 };
 
 enum class LeadEnd : uint8_t { kOver, kResigned };

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxMessageBytes = 8 * kMiB;
 constexpr size_t kNonceBytes = 16;
+constexpr size_t kMaxConnections = 8192;
 
 Bytes numbered(Bytes context, uint64_t number) {
   Encoder(context).fixed64(number);
@@ -42,6 +43,23 @@ Bytes Link::receive() {
     message = sealer_.open(numbered(inbound_, received_++), frame.record);
   });
   return message;
+}
+
+void serveLinks(Listener& listener, Sealer& sealer, const std::string& run, const std::function<void(Link&)>& converse,
+                const std::function<void()>& broken) {
+  Group connections;
+  while (true) {
+    auto stream = std::make_shared<std::unique_ptr<Stream>>(listener.accept());
+    if (connections.size() >= kMaxConnections) continue;
+    connections.spawn([&, stream] {
+      try {
+        Link link(std::move(*stream), sealer, run, true);
+        converse(link);
+      } catch (const Error&) {
+        broken();
+      }
+    });
+  }
 }
 
 MasterKey linkKey(const Sealer& repository) { return repository.derive("links between jobs"); }

@@ -34,6 +34,13 @@ struct RunOutage {
   uint64_t ago_ms = 0;
 };
 
+// A job that serves a part of the run's cache (engine/cache/run_cache.h).
+struct CacheHome {
+  uint64_t id = 0;
+  uint64_t machine = 0;
+  std::string addresses;
+};
+
 struct JobStatus {
   std::string job;
   bool watches = false;
@@ -64,6 +71,7 @@ struct JobStatus {
   std::vector<ShardState> background_tasks_committed;
   CreditRequest background_credit;
   std::vector<Delays> background_delays;
+  std::optional<CacheHome> home;  // only in its first message
 
   std::vector<ShardState>& committedIn(Lane lane) {
     return lane == Lane::kStage ? committed : background_tasks_committed;
@@ -113,6 +121,7 @@ struct LeadOrder {
   // As above, for the background task slot.
   Credit background_credit;
   std::vector<WindowShare> background_windows;
+  std::vector<CacheHome> homes;  // each is said once
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {
@@ -147,6 +156,10 @@ class Link {
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
 };
+
+// Calls `converse` for each caller, side by side, and `broken` after each link that ends in an Error. Never ends.
+void serveLinks(Listener& listener, Sealer& sealer, const std::string& run, const std::function<void(Link&)>& converse,
+                const std::function<void()>& broken);
 
 // What the links of a run are bound to. Jobs of different epochs do not understand each other.
 inline std::string linkName(const Run& run) { return fmt::format("{}.{}", run.id, run.epoch); }

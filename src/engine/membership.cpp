@@ -7,7 +7,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kMaxConnections = 8192;
 constexpr size_t kMaxUnsentNotices = 4096;
 // A server is down once every healthy machine has lately found the source silent. Until then, or until it answers,
 // one that has leaves new work to the others. Both spans begin anew with each further witness, so that the work reaches
@@ -50,23 +49,22 @@ Membership::Membership(Listener& listener, Sealer& link_sealer, std::string run,
     : listener_(listener), link_sealer_(link_sealer), run_(std::move(run)), clock_(clock), heard_(std::move(heard)) {}
 
 void Membership::serve() {
-  Group connections;
-  while (true) {
-    auto stream = std::make_shared<std::unique_ptr<Stream>>(listener_.accept());
-    if (connections.size() >= kMaxConnections) continue;
-    connections.spawn([this, stream] {
-      try {
-        Link link(std::move(*stream), link_sealer_, run_, true);
-        converse(link);
-      } catch (const Error&) {
-        heard_(nullptr);
-      }
-    });
+  serveLinks(listener_, link_sealer_, run_, [this](Link& link) { converse(link); }, [this] { heard_(nullptr); });
+}
+
+void Membership::introduce(Member& member) {
+  member.home = member.status.home;
+  for (Member* other : members_) {
+    if (other->home) member.order.homes.push_back(*other->home);
+    if (!member.home) continue;
+    other->order.homes.push_back(*member.home);
+    other->post();
   }
 }
 
 void Membership::converse(Link& link) {
   Member member{decode<JobStatus>(link.receive())};
+  introduce(member);
   const auto place = members_.insert(members_.end(), &member);
   const absl::Cleanup leave = [&] {
     members_.erase(place);

@@ -51,6 +51,7 @@ struct Member {
   std::array<MemberSlot, kSlots> slots{MemberSlot(*this, kMainSlot), MemberSlot(*this, 1),
                                        MemberSlot(*this, 2),         MemberSlot(*this, 3),
                                        MemberSlot(*this, 4),         MemberSlot(*this, kBackgroundSlot)};
+  std::optional<CacheHome> home;
   std::optional<Instant> stalled_since;
   // Its `sent_ns` as the reading of the next resume point began, and that of the last.
   std::optional<int64_t> before_next_point;
@@ -103,6 +104,8 @@ class Membership {
 
  private:
   void converse(Link& link);
+  // Tells a new member and the others of each other's caches.
+  void introduce(Member& member);
   void hear(Member& member);
   void hearOfOutages(Member& member);
   bool othersMayReach(uint64_t machine) const;

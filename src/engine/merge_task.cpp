@@ -154,6 +154,7 @@ uint64_t urgentPiece(SegmentCache& cache, const Table& inputs, uint64_t whole_wo
 // If the range is too large for one step, spawns its parts.
 bool spawnPieces(const Merge& merge, const Table& inputs, Step& step, Services& services) {
   SegmentCache cache(services.cache.state().store, services.sealer, kCuttingCacheBytes);
+  cache.state().shared = services.cache.state().shared;
   TableReader reader(cache, inputs);
   // Parts of this size are cut with hardly any index.
   const uint64_t coarse = (overlapDepth(inputs) + 4) * tableShape().segment_bytes * 5 / 4;

@@ -56,7 +56,7 @@ void DaemonConnection::sendObject(Object object) {
 WalkerOrder DaemonConnection::receive() {
   auto order = decode<WalkerOrder>(frames.receive().record);
   for (const uint64_t slot : order.stored_slots) lent.erase(slot);
-  outages->obey(order.outages);
+  if (order.answers.empty()) outages->obey(order.outages);
   return order;
 }
 

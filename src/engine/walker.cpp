@@ -2,15 +2,48 @@
 
 #include "base/blocking.h"
 #include "base/retry.h"
+#include "engine/cache/remote_reads.h"
 #include "engine/task_runner.h"
 #include "engine/timing.h"
 #include "store/limited_wait.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
 
-void work(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory) {
+// What comes from the daemon. Answers must get through while the walker prepares for a stage, and takes no orders.
+class Inbox {
+ public:
+  // Never ends.
+  void fill(DaemonConnection& daemon) {
+    while (true) {
+      WalkerOrder order = daemon.receive();
+      if (order.answers.empty()) {
+        orders_.push_back(std::move(order));
+        ordered_.notifyAll();
+      } else {
+        reads.hear(std::move(order.answers));
+      }
+    }
+  }
+
+  WalkerOrder nextOrder() {
+    ordered_.await([this] { return !orders_.empty(); });
+    WalkerOrder order = std::move(orders_.front());
+    orders_.pop_front();
+    return order;
+  }
+
+  ReadAsker reads;
+
+ private:
+  std::deque<WalkerOrder> orders_;
+  Signal ordered_;
+};
+
+void work(DaemonConnection& daemon, Inbox& inbox, Store& store, Sealer& sealer, const ProgramFactory& factory) {
   SegmentCache cache(store, sealer);
+  if (daemon.setup.has_cache) cache.state().shared = &inbox.reads;
   Services services{daemon.setup.run, sealer, cache};
   services.hangs = daemon.setup.hangs;
   services.outages = daemon.outages;
@@ -18,15 +51,15 @@ void work(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramF
   daemon.ready = true;
   daemon.send({});
 
-  WalkerOrder order = daemon.receive();
-  while (!order.stage) order = daemon.receive();
+  WalkerOrder order = inbox.nextOrder();
+  while (!order.stage) order = inbox.nextOrder();
   while (true) {
     TaskRunner runner(daemon, *program, services, decode<Stage>(*order.stage));
     race({[&] { runner.run(); },
           [&] {
             do {
               runner.obey(std::move(order));
-              order = daemon.receive();
+              order = inbox.nextOrder();
             } while (!order.stage);
           }});
   }
@@ -39,7 +72,12 @@ void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactor
   DaemonConnection daemon{FrameStream(stream), SharedBufferPool(shared_memory)};
   tolerate(Fault::kUnavailable, [&] {
     daemon.setup = decode<WalkerSetup>(daemon.frames.receive().record);
-    race({[&] {
+    Inbox inbox;
+    race({[&] { inbox.fill(daemon); },
+          [&] {
+            while (true) daemon.send({.reads = inbox.reads.takeQuestions()});
+          },
+          [&] {
             while (true) {
               sleepFor(kHeartbeat);
               daemon.send({.warning = warning != nullptr ? std::exchange(*warning, {}) : "",
@@ -49,7 +87,7 @@ void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactor
           },
           [&] {
             try {
-              work(daemon, store, sealer, factory);
+              work(daemon, inbox, store, sealer, factory);
             } catch (const Error& error) {
               daemon.send({.failure = Failure{error.fault(), error.what()}});
             } catch (const std::bad_alloc&) {

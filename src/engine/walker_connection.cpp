@@ -86,10 +86,11 @@ WalkerConnection::End WalkerConnection::serve(Process& walker) {
   order_due_ = abandoned_ = reporting_ = unreachable_ = productive_ = false;
   stamp_ = borrowed_ = queued_ = running_ = running_alone_ = 0;
   FrameStream frames(walker.stream());
+  ReadAnswerer reads(state_.cache);
   End end = End::kAbandoned;
   try {
-    race({[&] { sendOrders(frames); }, [&] { end = receiveMessages(frames, walker); },
-          [&] { wake_.await([this] { return abandoned_; }); }});
+    race({[&] { sendOrders(frames); }, [&] { sendAnswers(frames, reads); },
+          [&] { end = receiveMessages(frames, walker, reads); }, [&] { wake_.await([this] { return abandoned_; }); }});
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnavailable && error.fault() != Fault::kDamaged) throw;
     if (!unreachable_) {
@@ -106,6 +107,7 @@ void WalkerConnection::sendOrders(FrameStream& frames) {
   tolerate(Fault::kUnavailable, [&] {
     WalkerSetup setup = state_.walker;
     setup.isolating = crash_blame_ + kill_blame_ >= kEnoughBlame;
+    setup.has_cache = state_.cache != nullptr;
     frames.send(encode(setup));
     while (true) {
       wake_.await([this] { return order_due_; });
@@ -120,7 +122,14 @@ void WalkerConnection::sendOrders(FrameStream& frames) {
   Signal().wait();
 }
 
-WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Process& walker) {
+void WalkerConnection::sendAnswers(FrameStream& frames, ReadAnswerer& reads) {
+  tolerate(Fault::kUnavailable, [&] {
+    while (true) frames.send(encode(WalkerOrder{.answers = reads.takeAnswers()}));
+  });
+  Signal().wait();
+}
+
+WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Process& walker, ReadAnswerer& reads) {
   uint64_t tasks_run = 0;
   Duration fruitless{};
   while (true) {
@@ -130,6 +139,7 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     if (abandoned_) return End::kAbandoned;
     auto message = decode<WalkerMessage>(frame.record);
     if (!message.warning.empty()) state_.host.notify({.kind = Notice::kWarning, .message = message.warning});
+    reads.hear(std::move(message.reads));
     state_.reachability.noteBlocked(message.blocked_ms * 1ms);
     OutageClock& outages = state_.reachability.outages();
     outages.hear(message.outages);

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "engine/allowance.h"
+#include "engine/cache/remote_reads.h"
 #include "engine/frame.h"
 #include "engine/row_combiner.h"
 #include "engine/uploader.h"
@@ -18,6 +19,7 @@ struct PoolSetup {
   Reachability& reachability;
   CreditRelay& credit;
   WalkerSetup walker;
+  SharedReads* cache = nullptr;
 };
 
 // What the connections of one pool share. With their own tasks it is the shard's state, and is
@@ -74,7 +76,8 @@ class WalkerConnection {
   void sendOrderSoon();
   End serve(Process& walker);
   void sendOrders(FrameStream& frames);
-  End receiveMessages(FrameStream& frames, Process& walker);
+  static void sendAnswers(FrameStream& frames, ReadAnswerer& reads);
+  End receiveMessages(FrameStream& frames, Process& walker, ReadAnswerer& reads);
   void upload(Object object);
   Buffer borrow(Process& walker, SharedObject object);
   // Whether the walker may go without finishing a task.

@@ -2,6 +2,7 @@
 
 // What a job daemon and one of its walkers say to each other, one message to a frame.
 
+#include "engine/cache/read_messages.h"
 #include "engine/output.h"
 
 namespace sheaf {
@@ -22,6 +23,7 @@ struct WalkerSetup {
   // Run one task at a time for a while, naming each first, to find one that kills walkers.
   bool isolating = false;
   Hangs hangs = Hangs::kNone;
+  bool has_cache = false;
 };
 
 struct WalkerOrder {
@@ -34,6 +36,7 @@ struct WalkerOrder {
   std::vector<WindowShare> windows;
   std::vector<uint64_t> stored_slots;  // of the shared memory, which the walker may use again
   OutageOrder outages;
+  std::vector<ReadAnswer> answers;  // an order with these says nothing else
 };
 
 // The change to a walker's tasks, with all that the finished ones wrote. The objects that it refers
@@ -78,6 +81,7 @@ struct WalkerMessage {
   bool waits_with_limit = false;  // see LimitedWait
   bool held_up = false;           // see Worker::isHeldUp(); it has reported all that it has finished
   OutageNews outages;
+  std::vector<AskedRead> reads;
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

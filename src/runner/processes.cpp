@@ -56,6 +56,14 @@ class ProcessHost : public Host {
 
   Network& network() override { return tcpNetwork(); }
 
+  void cacheTablesOf(const Store& store) {
+    if (store.requestCostBytes() >= kMiB) site_of_cache_.emplace(launch_.site);
+  }
+  std::optional<CachePlace> cachePlace() override {
+    if (!site_of_cache_) return std::nullopt;
+    return CachePlace{site_of_cache_->workspace().store, makeSpillFile()};
+  }
+
   void notify(const Notice& notice) override {
     if (outbox_.size() < kMaxUnsentNotices) post({notice});
   }
@@ -101,6 +109,7 @@ class ProcessHost : public Host {
   Signal posted_;
   size_t walkers_ = 0;
   std::unique_ptr<Process> first_;
+  std::optional<Site> site_of_cache_;
   bool warned_ = false;
   bool starved_ = false;
 };
@@ -114,6 +123,7 @@ JobMessage runJob(FrameStream& parent, const JobLaunch& launch, ProcessHost& hos
     // Backup machines may have credentials that cannot delete. A prune removes what they leave.
     if (launch.run.kind == kBackupKind) site.workspace().store.ignoreDeniedRemovals();
     host.startFirstWalker();
+    host.cacheTablesOf(site.workspace().store);
     Job job(site.workspace(), launch.run, launch.options, host, site.factory());
     race({[&] { last.ended = job.run(); },
           [&] {

@@ -140,4 +140,6 @@ std::unique_ptr<Store> countingTraffic(std::unique_ptr<Store> store) {
 
 Traffic takeTraffic() { return std::exchange(untaken, {}); }
 
+void noteTraffic(const Traffic& traffic) { untaken += traffic; }
+
 }  // namespace sheaf

@@ -34,5 +34,7 @@ inline constexpr std::array<std::pair<const char*, uint64_t Traffic::*>, 6> kTra
 std::unique_ptr<Store> countingTraffic(std::unique_ptr<Store> store);
 // What this thread has asked of all such stores since the last call. However many take, each request is told once.
 Traffic takeTraffic();
+// For what another process has asked on behalf of this thread.
+void noteTraffic(const Traffic& traffic);
 
 }  // namespace sheaf

@@ -50,7 +50,8 @@ std::vector<std::shared_ptr<const Bytes>> holdFurtherSegments(SegmentCache& cach
     const Segment& segment = *further[i];
     const BlockRun run = plan.runs.empty() ? BlockRun{0, {segment.size}} : plan.runs[&segment - plan.first_segment];
     const uint64_t size = storedBytes(std::vector{run});
-    if (size > 0) held[i] = cache.hold(segment.object, cache.state().fetch(segment, run.offset, size), run.offset);
+    if (size == 0) return;
+    held[i] = cache.hold(segment.object, cache.state().fetch(segment, run.offset, size, /*is_last=*/true), run.offset);
   });
   return held;
 }

@@ -13,6 +13,8 @@
 #include "engine/timing.h"
 #include "engine/walker.h"
 #include "support/memory_network.h"
+#include "support/memory_spill_file.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -128,6 +130,7 @@ class SlowStore : public Store {
     return store_->get(key);
   }
   Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    ++ranges_read[key];
     return store_->getRange(key, offset, size);
   }
   uint64_t size(const std::string& key) override { return store_->size(key); }
@@ -142,6 +145,7 @@ class SlowStore : public Store {
   size_t reads_of_runs = 0;
   bool is_distant = false;
   std::function<void()> before_put_of_run = [] {};
+  std::map<std::string, size_t> ranges_read;
 
  private:
   std::unique_ptr<Store> store_ = makeMemoryStore();
@@ -183,6 +187,7 @@ class JobTest : public testing::Test, public Host {
       Signal crash;
       const Probe probe = [&](Services& services, uint64_t number) {
         ++counted_;
+        if (!looked_up_.empty()) services.cache.state().fetch(looked_up_[number % looked_up_.size()], number % 999, 1);
         if (has_outage_) services.outages->note();
         notified_.await([this] { return !gate_closed_; });
         if (number == 0) sleepFor(std::exchange(first_task_, {}));
@@ -203,6 +208,10 @@ class JobTest : public testing::Test, public Host {
     });
   }
   Network& network() override { return network_; }
+  std::optional<CachePlace> cachePlace() override {
+    if (looked_up_.empty()) return std::nullopt;
+    return CachePlace{*store_, std::make_unique<MemorySpillFile>(kMiB)};
+  }
   void notify(const Notice& notice) override {
     notices_.push_back(notice);
     notified_.notifyAll();
@@ -253,6 +262,7 @@ class JobTest : public testing::Test, public Host {
   std::optional<uint64_t> poison_;
   std::optional<int> kills_left_;  // if set, the poison gets its walkers killed, and they do not crash
   bool has_outage_ = false;
+  Table looked_up_;           // each number reads of one, and jobs then have caches
   bool gate_closed_ = false;  // no task ends
   Duration first_task_{};     // the first time that it runs
   ProgramFactory factory_ = factory({});
@@ -260,6 +270,21 @@ class JobTest : public testing::Test, public Host {
   std::vector<Notice> notices_;
   Signal notified_;
 };
+
+TEST_F(JobTest, AllWalkersOfAllJobsShareOneReadOfEachPage) {
+  simulate([&] {
+    while (looked_up_.size() < 200) {
+      looked_up_.push_back({.object = fmt::format("segments/{}/a-{}", open().id, looked_up_.size()), .size = 1000});
+      store_->put(looked_up_.back().object, Bytes(1000, 'x'));
+    }
+    expectEachOnce(finish(4));
+    EXPECT_GT(noticed(Notice::kSteal), 0U);
+    // The first job may begin before it has heard of the others.
+    size_t reads = 0;
+    for (const Segment& segment : looked_up_) reads += store_->ranges_read[segment.object];
+    EXPECT_LT(reads, 2 * looked_up_.size());
+  });
+}
 
 TEST_F(JobTest, JobsStealAndCountEachNumberOnce) {
   simulate([&] {

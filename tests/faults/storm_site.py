@@ -251,13 +251,13 @@ class Site:
         return [command for command, (_, asked) in list(self.running.items()) if asked[:len(words)] == words]
 
     def leads(self) -> set[int]:
-        """The jobs that have taken a connection."""
+        """The jobs that have a connection to their own port."""
         found = set()
         for host in self.hosts.jobs:
-            sockets = [row.split() for row in run(*self.hosts.prefix(host), "ss", "-Htanp").stdout.splitlines()]
-            ports = {row[3].rpartition(":")[2] for row in sockets if row[0] == "LISTEN"}
-            found |= {int(pid) for row in sockets if row[0] == "ESTAB" and row[3].rpartition(":")[2] in ports
-                      for pid in re.findall(r"pid=(\d+)", row[-1])}
+            rows = [row.split() for row in run(*self.hosts.prefix(host), "ss", "-Htanp").stdout.splitlines()]
+            sockets = [(row, int(pid)) for row in rows for pid in re.findall(r"pid=(\d+)", row[-1])]
+            listening = {(row[3], pid) for row, pid in sockets if row[0] == "LISTEN"}
+            found |= {pid for row, pid in sockets if row[0] == "ESTAB" and (row[4], pid) in listening}
         return found
 
     def strike_sweep(self, name: str, chance: random.Random) -> None:

@@ -5,6 +5,8 @@
 #include "base/retry.h"
 #include "engine/walker.h"
 #include "runner/open.h"
+#include "store/forwarding.h"
+#include "support/memory_spill_file.h"
 
 namespace sheaf::sim {
 namespace {
@@ -16,6 +18,37 @@ ProgramFactory factoryOf(const MakeProgram& make, Repository& repository) {
   return [&make, &repository](const std::string&, ByteView parameters, Services& services) {
     return make(repository, parameters, services);
   };
+}
+
+// The store as a cache sees it.
+class PagedStore final : public ForwardingStore {
+ public:
+  PagedStore(World& world, Store& store, size_t page_bytes)
+      : ForwardingStore(store), world_(world), page_bytes_(page_bytes) {}
+
+  Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
+    ++world_.seen["cache"];
+    return inner_.getRange(key, offset, size);
+  }
+  size_t requestCostBytes() const override { return page_bytes_; }
+
+ private:
+  World& world_;
+  size_t page_bytes_;
+};
+
+// It may be small or missing, stand still, fail, and give wrong bytes.
+std::unique_ptr<SpillFile> makeBadDisk(World& world, size_t page_bytes) {
+  auto file = std::make_unique<MemorySpillFile>(world.pick(std::array{0, 3, 20, 100'000}) * page_bytes);
+  file->wait = [&world] { sleepFor(world.spread(10us, world.chance(0.002) ? 5s : 2ms)); };
+  file->spoil = [&world](std::optional<Bytes>& bytes) {
+    if (world.chance(0.05)) {
+      bytes->at(world.below(bytes->size())) ^= 1;
+      ++world.seen["wrong bytes from a cache"];
+    }
+    if (world.chance(0.02)) bytes.reset();
+  };
+  return file;
 }
 
 class Walker final : public Process {
@@ -59,7 +92,8 @@ struct Cluster::Drive {
 
 class Cluster::JobHost final : public Host {
  public:
-  JobHost(Cluster& cluster, Drive& drive) : cluster_(cluster), drive_(drive) {}
+  JobHost(Cluster& cluster, Drive& drive)
+      : cluster_(cluster), drive_(drive), paged_(cluster.world, drive.servers.store, cluster.page_bytes_) {}
 
   std::unique_ptr<Process> startWalker() override {
     SimProcess::current()->checkAlive();
@@ -68,6 +102,11 @@ class Cluster::JobHost final : public Host {
   }
 
   Network& network() override { return cluster_.network_; }
+
+  std::optional<CachePlace> cachePlace() override {
+    if (cluster_.page_bytes_ == 0) return std::nullopt;
+    return CachePlace{paged_, makeBadDisk(cluster_.world, cluster_.page_bytes_)};
+  }
 
   void notify(const Notice& notice) override {
     World& world = cluster_.world;
@@ -93,6 +132,7 @@ class Cluster::JobHost final : public Host {
  private:
   Cluster& cluster_;
   Drive& drive_;
+  PagedStore paged_;
   std::map<std::string, std::vector<std::string>> last_shards_;  // by job
 };
 
@@ -102,7 +142,8 @@ Cluster::Cluster(World& world)
       machines(static_cast<Node>(world.between(1, kMaxMachines))),
       mirror(world),
       checkpoint_interval_ms(world.spread(50ms, 2s) / 1ms),
-      network_(world) {
+      network_(world),
+      page_bytes_(world.pick(std::array{0, 0, 256, 4096})) {
   world.usual_latency = world.spread(200us, 10ms);
   for (Node machine = 0; machine < machines; ++machine) {
     world.skew_seconds[machine] = static_cast<int64_t>(world.below(600)) - 300;

@@ -82,6 +82,7 @@ class Cluster : public Servers {
   std::optional<Run> runJob(Workspace& workspace, Repository& repository, Drive& drive);
 
   SimNetwork network_;
+  size_t page_bytes_;  // of the runs' caches; 0 if they have none
   uint64_t processes_ = 0;
   uint64_t ledger_losses_ = 0;
   std::map<Node, Instant> down_until_;

@@ -35,8 +35,9 @@ void sweepUntilSeen(Workload workload, const char* name, uint64_t seeds, const s
 
 TEST(Simulator, TheEngineKeepsEveryAcknowledgedEntry) {
   const auto seen = sweep(tallyWorkload, "tally", 400);
-  for (const char* event : {"steal", "takeover", "two shards at once", "refused commit", "late request", "late answer",
-                            "doubled request", "spent key", "lost write", "fill the disk", "time without a driver"}) {
+  for (const char* event :
+       {"steal", "takeover", "two shards at once", "refused commit", "late request", "late answer", "doubled request",
+        "spent key", "lost write", "fill the disk", "time without a driver", "cache", "wrong bytes from a cache"}) {
     EXPECT_TRUE(seen.contains(event)) << event;
   }
 }

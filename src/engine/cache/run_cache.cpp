@@ -1,0 +1,182 @@
+#include "engine/cache/run_cache.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <xxhash.h>
+
+#include <ranges>
+
+#include "base/retry.h"
+#include "engine/timing.h"
+#include "store/traffic.h"
+
+namespace sheaf {
+namespace {
+
+// Those with the lowest ids. Every job has a link to each.
+constexpr size_t kMostHomes = 64;
+constexpr Duration kLinkHeartbeat = kLinkSilence / 4;
+// A home is slow if a read has waited this much longer than so many times what it does at most others.
+constexpr Duration kSlowHome = 2s;
+constexpr int kSlowHomeFactor = 4;
+// After a link has broken, or was given up. It doubles each time, and in the end the home is forgotten.
+constexpr Duration kFirstRest = 5s;
+constexpr Duration kLongestRest = 10min;
+
+struct HomeMessage {
+  std::vector<ReadAnswer> answers;
+  Traffic traffic;  // for the asker to report, since a home may have no checkpoint that could
+};
+
+}  // namespace
+
+RunCache::RunCache(Store& store, std::unique_ptr<SpillFile> file, JobPort& port, const Sealer& sealer, const Run& run)
+    : store_(store),
+      pages_(store, std::move(file), run.id),
+      port_(port),
+      link_sealer_(linkKey(sealer)),
+      link_name_(linkName(run) + " cache"),
+      self_{{randomNumber(), port.machine()}} {
+  try {
+    listener_ = port_.listen(JobPort::kCache);
+  } catch (const Error&) {
+    return;
+  }
+  self_.home.addresses = port_.addresses();
+  fibers_.spawn([this] { serve(); });
+}
+
+void RunCache::meet(const std::vector<CacheHome>& homes) {
+  for (const CacheHome& home : homes) {
+    if (home.id != self_.home.id && !peers_.contains(home.id)) peers_.emplace(home.id, std::make_shared<Peer>(home));
+  }
+}
+
+std::optional<Bytes> RunCache::read(const SegmentRead& read) {
+  dialAll();
+  std::shared_ptr<Peer> peer = homeOf(read.object);
+  for (; peer && !peer->is_linked; peer = homeOf(read.object)) linked_.waitFor(peer->first_dial_ends - now());
+  if (!peer) return readAt(self_, pages_, read);
+  std::optional<Bytes> bytes = readAt(*peer, peer->asker, read);
+  return bytes || peer->is_linked ? std::move(bytes) : readAt(self_, pages_, read);
+}
+
+// All at once, so that homes which are out of reach cost one wait together.
+void RunCache::dialAll() {
+  for (const auto& [id, peer] : peers_ | std::views::take(kMostHomes)) {
+    if (std::exchange(peer->is_dialled, true)) continue;
+    peer->first_dial_ends = now() + kConnectTimeout;
+    fibers_.spawn([this, dialled = peer] { keepLink(dialled); });
+  }
+}
+
+// By rendezvous hashing, so a home that comes or goes moves only its own share. Null for this job.
+std::shared_ptr<RunCache::Peer> RunCache::homeOf(const std::string& object) {
+  const auto scoreOf = [&](uint64_t id) { return XXH3_64bits_withSeed(object.data(), object.size(), id); };
+  std::shared_ptr<Peer> best;
+  uint64_t best_score = 0;
+  bool is_self_counted = !listener_;
+  size_t count = 0;
+  const auto consider = [&](uint64_t id, const std::shared_ptr<Peer>& peer) {
+    if (++count > kMostHomes || (peer && !peer->is_linked && now() >= peer->first_dial_ends)) return;
+    if (const uint64_t score = scoreOf(id); score >= best_score) std::tie(best, best_score) = std::pair(peer, score);
+  };
+  for (const auto& [id, peer] : peers_ | std::views::take(kMostHomes)) {
+    if (id > self_.home.id && !std::exchange(is_self_counted, true)) consider(self_.home.id, nullptr);
+    consider(id, peer);
+  }
+  if (!is_self_counted) consider(self_.home.id, nullptr);
+  return best;
+}
+
+std::optional<Bytes> RunCache::readAt(Peer& peer, SharedReads& source, const SegmentRead& read) {
+  const auto since = peer.waiting.emplace(now(), &read);
+  const absl::Cleanup leave = [&] {
+    peer.delays.note(now() - since->first);
+    peer.waiting.erase(since);
+  };
+  return source.read(read);
+}
+
+void RunCache::keepLink(const std::shared_ptr<Peer>& peer) {
+  for (Duration rest = kFirstRest; rest < kLongestRest; rest *= 2) {
+    std::unique_ptr<Link> link;
+    for (const std::string& address : port_.choicesOf(peer->home.addresses, peer->home.machine)) {
+      if (!link) link = port_.dial(address, JobPort::kCache, link_sealer_, link_name_);
+    }
+    const Instant dialled = now();
+    if (link) ask(*peer, *link);
+    link.reset();
+    peer->first_dial_ends = now();
+    linked_.notifyAll();
+    if (now() - dialled > kLongestRest) rest = kFirstRest;
+    sleepFor(rest);
+  }
+  peers_.erase(peer->home.id);
+}
+
+void RunCache::ask(Peer& peer, Link& link) {
+  const absl::Cleanup unlink = [&] {
+    peer.is_linked = false;
+    peer.asker.giveUp();
+  };
+  const auto hear = [&] {
+    while (true) {
+      auto message = decode<HomeMessage>(link.receive());
+      noteTraffic(message.traffic);
+      peer.asker.hear(std::move(message.answers));
+      // Only now is it known to be no stranger.
+      if (!std::exchange(peer.is_linked, true)) linked_.notifyAll();
+    }
+  };
+  const auto speak = [&] {
+    while (true) link.send(encode(peer.asker.takeQuestions(kLinkHeartbeat)));
+  };
+  tolerate(Fault::kUnavailable, [&] {
+    race({hear, speak, [&] {
+            while (!isSlow(peer)) sleepFor(kHeartbeat);
+          }});
+  });
+}
+
+// A store that is slow for everybody must not be asked twice. The other homes may only be quick since they hold all
+// that is asked of them, so this job then tries one read itself.
+bool RunCache::isSlow(const Peer& peer) {
+  const auto lagsBehind = [&](Duration usual) { return peer.wait() > kSlowHome + kSlowHomeFactor * usual; };
+  if (!lagsBehind(trials_.value())) return false;
+  const auto delayAt = [](const Peer& other) { return std::max(other.wait(), other.delays.value()); };
+  std::vector<Duration> others{delayAt(self_)};
+  for (const auto& [id, other] : peers_) {
+    if (other->is_linked && other.get() != &peer) others.push_back(delayAt(*other));
+  }
+  std::ranges::sort(others);
+  if (!lagsBehind(others[others.size() / 2]) || trying_.used() > 0) return false;
+  const Budget::Lease turn = trying_.take();
+  const Instant sent = now();
+  try {
+    const SegmentRead oldest = *peer.waiting.begin()->second;
+    store_.getRange(oldest.object, oldest.offset, oldest.size);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a reader had better find that out soon
+  }
+  trials_.note(now() - sent);
+  return lagsBehind(trials_.value());
+}
+
+void RunCache::serve() {
+  serveLinks(*listener_, link_sealer_, link_name_, [this](Link& link) { answer(link); }, [] {});
+}
+
+void RunCache::answer(Link& link) {
+  ReadAnswerer answerer(&pages_);
+  race({[&] {
+          while (true) answerer.hear(decode<std::vector<AskedRead>>(link.receive()));
+        },
+        [&] {
+          for (Duration patience{};; patience = kLinkHeartbeat) {
+            HomeMessage message{answerer.takeAnswers(patience)};
+            if (!message.answers.empty()) message.traffic = takeTraffic();
+            link.send(encode(message));
+          }
+        }});
+}
+
+}  // namespace sheaf

@@ -1,0 +1,63 @@
+#pragma once
+
+// A job's way into the run's cache (docs/engine.md#the-cache). Each segment has a *home*: the job that fetches and
+// keeps it for all. Jobs need not agree on that, since the worst outcome is a second read from the store.
+
+#include <map>
+
+#include "base/fading_peak.h"
+#include "engine/cache/page_cache.h"
+#include "engine/cache/remote_reads.h"
+#include "engine/job_port.h"
+#include "engine/link.h"
+
+namespace sheaf {
+
+class RunCache final : public SharedReads {
+ public:
+  RunCache(Store& store, std::unique_ptr<SpillFile> file, JobPort& port, const Sealer& sealer, const Run& run);
+
+  std::optional<Bytes> read(const SegmentRead& read) override;
+
+  // Without addresses if it cannot listen.
+  const CacheHome& self() const { return self_.home; }
+  // They are forgotten only by staying out of reach, since a new lead knows few at first.
+  void meet(const std::vector<CacheHome>& homes);
+
+ private:
+  struct Peer {
+    CacheHome home;
+    ReadAsker asker;
+    bool is_linked = false;
+    bool is_dialled = false;
+    Instant first_dial_ends;                             // readers wait for no other
+    std::multimap<Instant, const SegmentRead*> waiting;  // by when they were asked
+    FadingPeak delays{10s};
+
+    Duration wait() const { return waiting.empty() ? Duration() : now() - waiting.begin()->first; }
+  };
+
+  std::shared_ptr<Peer> homeOf(const std::string& object);
+  void dialAll();
+  static std::optional<Bytes> readAt(Peer& peer, SharedReads& source, const SegmentRead& read);
+  void keepLink(const std::shared_ptr<Peer>& peer);
+  void ask(Peer& peer, Link& link);
+  bool isSlow(const Peer& peer);
+  void serve();
+  void answer(Link& link);
+
+  Store& store_;
+  PageCache pages_;
+  JobPort& port_;
+  Sealer link_sealer_;
+  std::string link_name_;
+  Peer self_;
+  std::map<uint64_t, std::shared_ptr<Peer>> peers_;  // by id
+  FadingPeak trials_{10s};
+  Budget trying_{1};
+  Signal linked_;
+  std::unique_ptr<Listener> listener_;
+  Group fibers_;
+};
+
+}  // namespace sheaf
