@@ -4,6 +4,7 @@
 
 #include "backup/night.h"
 #include "backup/rolling/sweep.h"
+#include "base/retry.h"
 #include "browse/projects.h"
 #include "support/misses.h"
 
@@ -306,7 +307,9 @@ TEST(Rolling, FindsEachKindOfNameThatTheLogLeftOut) {
                                     [](MemoryFilesystem& fs, ObjectId in) { fs.exchange({in, "0"}, {in, "1"}); },
                                     [](MemoryFilesystem& fs, ObjectId in) { fs.rename({in, "0"}, {in, "other"}); },
                                     [](MemoryFilesystem& fs, ObjectId in) { fs.link(fs.at({in, "0"}), {in, "link"}); }};
-  for (const bool ids : {true, false}) {
+  for (const uint64_t variant : {0, 1, 2, 4}) {
+    const SmallSweeps shape(variant);
+    const bool ids = variant < 2;
     for (const Change& change : changes) {
       onSite(1, {.lists_ids = ids, .hides_ids = !ids}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
         site.parameters.rescan_seconds = 30;
@@ -404,7 +407,9 @@ std::shared_ptr<std::multiset<std::string>> watchRows(MemorySite& site) {
 }
 
 TEST(Rolling, ALoggedNameHidesNoOtherOfItsDirectory) {
-  for (const char* row : {"sweep", "catch-up/read"}) {
+  for (const uint64_t variant : {0, 1, 2, 4}) {
+    const SmallSweeps shape(variant);
+    const char* row = variant < 2 ? "sweep" : "catch-up/read";
     onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       site.parameters.rescan_seconds = kHour;
       const ObjectId directory = makeFiles(filesystem, {kRoot, "hot"}, 3);
@@ -434,27 +439,140 @@ TEST(Rolling, TheRecordOfALostLinkHidesNoChange) {
   });
 }
 
-TEST(Rolling, ALargeDirectoryIsReviewedBeforeTheSeal) {
-  onSite(1, {.cookies = Cookies::kSaved, .page_entries = kMostSweptNames}, [](MemorySite& site, MemoryFilesystem& fs) {
+TEST(Rolling, ALargeDirectoryCostsNoStageOfItsOwn) {
+  for (const Cookies::Kind cookies : {Cookies::kComputed, Cookies::kSaved, Cookies::kStream}) {
+    const SmallSweeps shape(0);
+    sweepShape().most_names = 16;
+    onSite(1, {.cookies = cookies, .page_entries = 7}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.rescan_seconds = kHour;
+      site.parameters.excludes = {"1*"};
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "large"}, 300);
+      const uint64_t whole = backUp(site).operations;
+      filesystem.rename({directory, "20"}, {directory, "early"});
+      sleepFor(1h);
+      std::set<std::string> rows;
+      site.before_stage = [&](const Stage& stage) {
+        const std::string row = decode<BackupState>(stage.state).cursor.row;
+        if (rows.insert(row).second && row == "sweep") filesystem.remove({directory, "21"});
+      };
+      const MemorySite::Night night = backUp(site);
+      EXPECT_THAT(rows, testing::Each(testing::AnyOf(testing::Not(testing::StartsWith("catch-up/")), "catch-up/read",
+                                                     "catch-up/objects", "catch-up/names", "catch-up/read late",
+                                                     "catch-up/follow", "catch-up/rank", "catch-up/end")));
+      EXPECT_LT(night.operations, 2 * whole);
+      EXPECT_EQ(counter(night.counters, kFindingsLeftCounter), 0);
+      EXPECT_EQ(site.repository.load(night.info).facts.oldest_review->seconds, night.info.started.seconds);
+      unlogged(filesystem, [&] { filesystem.exchange({directory, "22"}, {directory, "23"}); });
+      sleepFor(1h);
+      EXPECT_EQ(saveAll(site).info.mode, BackupMode::kRescan);
+    });
+  }
+}
+
+TEST(Rolling, ALargeDirectoryThatCannotBeListedIsAnError) {
+  const SmallSweeps shape(2);
+  onSite(1, {}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     site.parameters.rescan_seconds = kHour;
-    const ObjectId directory = fs.make({kRoot, "large"}, FileType::kDirectory);
-    // Stubs are the cheapest of names.
-    site.parameters.excludes = {"x*"};
-    const ObjectId file = fs.make({kRoot, "file"}, FileType::kRegular);
-    auto& children = const_cast<MemoryFilesystem::Object*>(fs.find(directory))->children;
-    for (uint64_t i = 0; i <= kMostSweptNames; ++i) children[fmt::format("x{}", i)] = file;
-    ForwardingProgram().run(site);
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "large"}, 20);
+    backUp(site);
     sleepFor(1h);
-    Night night(site, {});
-    std::set<std::string> rows;
-    night.after_stage = [&] { rows.insert(night.row); };
-    const SnapshotInfo info = night.run([] {});
-    EXPECT_TRUE(rows.contains("catch-up/large directories"));
-    EXPECT_EQ(counter(night.counters, kFindingsLeftCounter), 0);
-    EXPECT_EQ(site.repository.load(info).facts.oldest_review->seconds, info.started.seconds);
-    unlogged(fs, [&] { fs.make({directory, "unlogged"}, FileType::kRegular); });
-    sleepFor(1h);
-    EXPECT_EQ(ForwardingProgram().run(site).mode, BackupMode::kRescan);
+    std::string_view call;
+    filesystem.before_call = [&](std::string_view each) { call = each; };
+    filesystem.failing = [&](ObjectId id) { return id == directory && call == "list"; };
+    EXPECT_EQ(counter(site.backUp().counters, kFindingsLeftCounter), 1);
+    site.parameters.only_reviews = true;
+    EXPECT_EQ(site.backUp().info.errors, 1);
+  });
+}
+
+// Tells each task of the sweep beside a night, just before it runs and after. One that cannot reach a server is tried
+// again.
+class SweepWatch final : public ForwardingProgram {
+ public:
+  std::function<void(const Task&)> before;
+  std::function<void(const Task&)> after = [](const Task&) {};
+
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    std::unique_ptr<Worker> real = backup->makeWorker(stage, sink);
+    if (decode<BackupState>(stage.state).cursor.row != "sweep") return real;
+    return std::make_unique<Watched>(std::move(real), *this);
+  }
+
+ private:
+  struct Watched final : Worker {
+    Watched(std::unique_ptr<Worker> real, SweepWatch& watch) : real(std::move(real)), watch(watch) {}
+    size_t width() const override { return real->width(); }
+    void flush(Step& step) override { real->flush(step); }
+    void run(const Task& task, Step& step) override {
+      const auto attempt = [&](Step& part) { watch.before(task), real->run(task, part), watch.after(task); };
+      while (!tolerate(Fault::kUnavailable, [&] { step.runPart(attempt); })) sleepFor(1s);
+    }
+    std::unique_ptr<Worker> real;
+    SweepWatch& watch;
+  };
+};
+
+// Each has a block of the catalog to itself, so a stretch has several.
+void saveHeavyFiles(MemorySite& site) {
+  site.parameters.rescan_seconds = kHour;
+  for (const auto& [name, id] : site.filesystem.find(makeFiles(site.filesystem, {kRoot, "a"}, 200))->children) {
+    Bytes value;
+    while (value.size() < 40 * kKiB) value += randomName();
+    site.filesystem.setXattrs(id, {{"user.heavy", value}});
+  }
+  ForwardingProgram().run(site);
+  sleepFor(1h);
+  sweepShape().rows_in_piece = 2;
+}
+
+// Neighbouring ids lie on one server, and what waits is stored with each checkpoint.
+TEST(Rolling, AWalkerSweepsManyStretchesAtOnceAndOnlyRangesWait) {
+  const SmallSweeps shape(0);
+  onSite(1, {.page_entries = 64, .width = 12}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    saveHeavyFiles(site);
+    filesystem.before_call = [](std::string_view) { sleepFor(1ms); };
+    std::set<ObjectId> running;
+    std::vector<std::set<ObjectId>> moments;
+    SweepWatch watch;
+    watch.before = [&](const Task& task) {
+      EXPECT_EQ(task.kind, AnyKind(BackupTask::kSweepShare).value);
+      running.insert(firstSweptId(task));
+      moments.push_back(running);
+    };
+    watch.after = [&](const Task& task) { running.erase(firstSweptId(task)); };
+    const RescanSchedule schedule = readHandover(site.repository.load(watch.run(site))).rescan_schedule;
+    ASSERT_GT(moments.size(), 2 * schedule.stretches.size());
+    size_t most = 0;
+    // At the end they divide, to fill the walker.
+    for (const std::set<ObjectId>& ids : std::span(moments).first(moments.size() / 2)) {
+      std::set<uint32_t> places;
+      for (const ObjectId id : ids) places.insert(schedule.placeOf(id));
+      ASSERT_EQ(places.size(), ids.size());
+      most = std::max(most, places.size());
+    }
+    EXPECT_EQ(most, 12);
+  });
+}
+
+TEST(Rolling, WhatWaitsForAServerDoesNotReadTheCatalogAgain) {
+  const SmallSweeps shape(0);
+  onSite(1, {.page_entries = 64, .width = 12}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    saveHeavyFiles(site);
+    std::optional<Instant> back_at;
+    filesystem.before_call = [&](std::string_view) {
+      if (back_at && now() < *back_at) fail(Fault::kUnavailable, "the source is down");
+    };
+    std::set<ObjectId> pieces;
+    size_t checks = 0;
+    SweepWatch watch;
+    watch.before = [&](const Task& task) {
+      if (!back_at) back_at = now() + 10s;
+      if (task.kind == AnyKind(BackupTask::kCheckShare).value) return void(++checks);
+      EXPECT_TRUE(pieces.insert(firstSweptId(task)).second);
+    };
+    const SnapshotInfo info = watch.run(site);
+    EXPECT_GT(checks, 10);
+    EXPECT_GT(site.repository.load(info).facts.oldest_review->seconds, wallClock().seconds - kHour / 2);
   });
 }
 
@@ -536,6 +654,7 @@ TEST(Rolling, AFileThatItCannotReadIsOneError) {
 // Describes the first broken promise of some nights that each owe all of the tree, or a part of it.
 std::string nightsWithMisses(uint64_t seed, ChurnRule omitted, uint64_t& mended) {
   std::string broken;
+  const SmallSweeps shape(seed);
   onSite(seed, {.large_share = 0.05, .tells_open_files = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
     std::mt19937_64& random = filesystem.random;
     site.parameters.rescan_seconds = (seed % 3 == 0 ? 72 : 24) * kHour;
@@ -606,6 +725,7 @@ TEST(Rolling, BlamesNoLogThatItCouldNotReadToItsEnd) {
 // A share that is late is a stage. Any other costs no second backup.
 TEST(Rolling, TakesNoLoggedChangeForAMiss) {
   for (const uint64_t seed : seeds(200)) {
+    const SmallSweeps shape(seed / 2);
     onSite(seed, {.large_share = 0.1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       const bool is_late = seed % 2 == 0;
       site.parameters.rescan_seconds = 30;

@@ -492,6 +492,7 @@ class Site {
   Excuses excuses_{filesystem_};
   // It takes no draw. Days pass between the nights of such a site, and its logs miss changes.
   const bool sweeps_ = filesystem_.options.names % 2 == 0;
+  const SmallSweeps small_sweeps_{std::mt19937_64(filesystem_.random)()};
   // Nor do these. Servers that miss opens restart instead.
   const bool has_power_cuts_ = filesystem_.options.names == 8 || filesystem_.options.names == 9;
   std::mt19937_64 power_{std::mt19937_64(filesystem_.random)()};

@@ -20,6 +20,12 @@ void losePower(MemoryFilesystem& filesystem, size_t log, size_t durable) {
   ++lost.life;
 }
 
+SmallSweeps::SmallSweeps(uint64_t variant) {
+  if (variant % 4 == 0) return;
+  sweepShape() = {.rows_in_piece = 1 + variant % 3, .batch = 1 + variant / 4 % 2, .most_names = variant % 4};
+  if (variant % 5 < 2) sweepShape().longest_step = {};
+}
+
 Misses::Misses(MemoryFilesystem& filesystem, uint64_t count) : filesystem_(filesystem) {
   for (const MemoryFilesystem::Log& log : filesystem.logs) log_ends_.push_back(log.records.size());
   for (; count > 0; --count) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "backup/run/rescan_schedule.h"
+#include "backup/rolling/sweep.h"
 #include "support/oracle.h"
 
 namespace sheaf {
@@ -10,6 +10,14 @@ void unlogged(MemoryFilesystem& filesystem, const std::function<void()>& change)
 
 // That server loses its log's records beyond the first `durable`, and tells so by nothing but its life.
 void losePower(MemoryFilesystem& filesystem, size_t log, size_t durable);
+
+// While it lives, the sweep of a small tree takes the ways of a large one's. With a multiple of 4 it does not.
+class SmallSweeps {
+ public:
+  explicit SmallSweeps(uint64_t variant);
+  SmallSweeps(const SmallSweeps&) = delete;
+  ~SmallSweeps() { sweepShape() = {}; }
+};
 
 // Changes that no log has, made just before a night, and what that night's rolling rescan owes them. Make it after the
 // night's Oracle, which then takes them for changes during the run.

@@ -35,8 +35,6 @@ bool isPartOfProof(const Task& task) {
 
 // A run that is winding down leaves the share of the rolling rescan to the next. The sweep's own tasks say what they
 // leave.
-bool isPartOfShare(const Task& task) { return isOneOf(task, {BackupTask::kFindLarge, BackupTask::kReview}); }
-
 bool isPartOfAPass(const Task& task) {
   if (isPartOfProof(task)) return true;
   return isOneOf(
@@ -96,7 +94,7 @@ bool Closer::leavesUnproved(const Task& task) const {
 }
 
 bool Closer::admits(const Task& task) const {
-  return !isPartOfShare(task) && !marksUnseen(task) && !leavesUnproved(task);
+  return !isOneOf(task, {BackupTask::kReview}) && !marksUnseen(task) && !leavesUnproved(task);
 }
 
 void Closer::account(const Task& task, Step& step) const {

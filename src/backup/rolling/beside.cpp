@@ -6,16 +6,13 @@
 #include "backup/catchup/catch_up.h"
 #include "backup/night/reread.h"
 #include "backup/night/wind_down.h"
-#include "backup/rolling/review.h"
+#include "backup/rolling/large_directories.h"
 #include "backup/rolling/rolling.h"
 #include "backup/rolling/sweep.h"
 
 namespace sheaf {
 namespace {
 
-// The names are cut evenly by their indexes. A directory with so many cuts may have too many for the sweep.
-constexpr uint64_t kNamesBetweenCuts = kMostSweptNames / 8;
-constexpr size_t kCutsInLargeDirectory = 5;
 // Each table is read once, but every task asks the store for every layer. So only few tasks can afford many layers.
 constexpr size_t kDeepestForStriking = 64;
 constexpr uint64_t kFewFindings = 262144;
@@ -25,16 +22,6 @@ Partitioning striking(size_t width) { return {BackupTask::kStrikeFindings, 8192,
 // The sweep's findings would be of no use, or there is no time to judge them.
 bool isInVain(const Planner& run) {
   return run.state.missesRecords() || windDownOf(run.stage.counters) == WindDown::kAtOnce;
-}
-
-void findLarge(Walk& walk, const KeyRange& range, Step& step) {
-  std::map<ObjectId, size_t> cuts;
-  for (const KeyRange& part : walk.catalog.names.divide(range, kNamesBetweenCuts, SIZE_MAX, 0)) {
-    const ObjectId id = keyId(part.from);
-    if (++cuts[id] != kCutsInLargeDirectory) continue;
-    spawnReview({id, ReviewTask::kNames}, step);
-    step.put(kRefreshedPlaces, idKey(id), {});
-  }
 }
 
 // What this night has taken from the logs, and what the next will. It is asked in the order of the ids.
@@ -55,20 +42,14 @@ class Explanations {
           changes.flags == ObjectChanges::kLostName && !finding.is_linked && finding.object != Finding::kGone;
       if (changes.flags != 0 && !is_passed_over) finding.object = Finding::kSame;
     }
-    if (finding.names == Finding::kSameNames) return;
+    if (finding.names != Finding::kSomeNames) return;
     std::vector<uint32_t> logged;
     for (Cursor& rows : places_) {
-      for (rows.seek(id); isAtId(rows); rows.next()) {
-        if (rows.row()->key == id) {
-          finding.names = Finding::kSameNames;
-        } else if (finding.names == Finding::kSomeNames) {
-          logged.push_back(hashOfName(parsePlaceKey(rows.row()->key).first.name));
-        }
-      }
+      for (rows.seek(id); isAtId(rows); rows.next())
+        logged.push_back(hashOfName(parsePlaceKey(rows.row()->key).first.name));
     }
     std::ranges::sort(logged);
-    if (finding.names == Finding::kSomeNames &&
-        std::ranges::all_of(finding.differing, [&](uint32_t name) { return std::ranges::binary_search(logged, name); }))
+    if (std::ranges::all_of(finding.differing, [&](uint32_t name) { return std::ranges::binary_search(logged, name); }))
       finding.names = Finding::kSameNames;
   }
 
@@ -130,23 +111,11 @@ void planSweepBeside(Planner& run) {
     run.stage.tasks.push_back(makeSweepTask(keysOf(state.rescan_schedule, place), run.width));
 }
 
-bool mayHaveLargeDirectories(Planner& run) {
-  const RollingState& state = run.state.rolling;
-  return !state.beside.empty() && !state.has_reviewed_large && !isWindingDown(run) && !isInVain(run) &&
-         rowCount(tableOf(run.stage.tables, kNamesTable)) > kMostSweptNames;
-}
-
-void planLargeDirectories(Planner& run) {
-  const RollingState& state = run.state.rolling;
-  for (const uint32_t place : state.beside)
-    run.stage.tasks.push_back(
-        makeTask(BackupTask::kFindLarge, keysOf(state.rescan_schedule, place), shareOf(run.width, 16)));
-}
-
-void endLargeDirectories(Planner& run) {
-  if (std::exchange(run.state.rolling.has_reviewed_large, true)) return;
+void giveUpSweepIfCutShort(Planner& run) {
   if (isWindingDown(run) || isInVain(run)) giveUpSweep(run);
 }
+
+bool hasFindings(Planner& run) { return run.has(kFindingsTable) || run.has(kSweptNames); }
 
 void giveUpSweepIfInVain(Planner& run) {
   // A later night's command has taken the run up, and has a share of its own to see to.
@@ -179,14 +148,17 @@ void endReadingSinceFirstCut(Planner& run) {
 
 // Planner::merge() would take sealed tables along.
 void mergeForStriking(Planner& run) {
-  const bool are_few = rowCount(tableOf(run.stage.tables, kFindingsTable)) <= kFewFindings;
-  planMerges(run.stage, {kFindingsTable, kRefreshedObjects, kRefreshedPlaces, kDirtyObjects, kDirtyPlaces},
+  const Tables& tables = run.stage.tables;
+  const bool are_few =
+      rowCount(tableOf(tables, kFindingsTable)) + rowCount(tableOf(tables, kSweptNames)) <= kFewFindings;
+  planMerges(run.stage, {kFindingsTable, kSweptNames, kRefreshedObjects, kRefreshedPlaces, kDirtyObjects, kDirtyPlaces},
              are_few ? kDeepestForStriking : inputDepth(run.cache));
 }
 
 void planStriking(Planner& run) {
   moveTable(run.stage.tables, kFindingsTable, inputOf(kFindingsTable));
   run.partition(inputOf(kFindingsTable), striking(run.width));
+  planStrikingNames(run);
 }
 
 void endSweepBeside(Planner& run) {
@@ -210,11 +182,12 @@ void giveUpSweep(Planner& run) {
   state.was_cut |= !state.beside.empty() && isWindingDown(run);
   state.beside.clear();
   run.stage.background_tasks = BackgroundTasks::kNone;
-  for (const TableId id : {kFindingsTable, kRefreshedObjects, kRefreshedPlaces}) run.stage.tables.erase(id);
+  for (const TableId id : {kFindingsTable, kSweptNames, kRefreshedObjects, kRefreshedPlaces})
+    run.stage.tables.erase(id);
 }
 
 void addBesideTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(BackupTask::kFindLarge, walk, findLarge);
+  addLargeDirectoryTasks(kinds, walk);
   kinds.add(BackupTask::kStrikeFindings, walk, strikeFindings);
 }
 

@@ -14,11 +14,10 @@ namespace sheaf {
 // The rows in the table of stages, in their order.
 bool sweepsBeside(Planner& run);
 void planSweepBeside(Planner& run);
-// Those with too many names for the sweep are reviewed in a stage.
-bool mayHaveLargeDirectories(Planner& run);
-void planLargeDirectories(Planner& run);
-void endLargeDirectories(Planner& run);
+// After the refresh.
+void giveUpSweepIfCutShort(Planner& run);
 void giveUpSweepIfInVain(Planner& run);
+bool hasFindings(Planner& run);
 void readSinceFirstCut(Planner& run);
 void endReadingSinceFirstCut(Planner& run);
 void mergeForStriking(Planner& run);

@@ -1,9 +1,8 @@
 #include "backup/rolling/review.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
+#include "backup/rolling/name_hashes.h"
 #include "backup/walk/paths.h"
 #include "backup/walk/visit.h"
 #include "backup/walk/write.h"
@@ -60,7 +59,7 @@ void refreshById(Walk& walk, ObjectId id, Finding::Object finding, Step& step) {
 
 }  // namespace
 
-uint32_t hashOfName(ByteView name) { return XXH3_64bits(name.data(), name.size()) >> 32; }
+uint32_t hashOfName(ByteView name) { return hashOfBytes(name) >> 32; }
 
 void reviewFindings(Walk& walk, const std::vector<Finding>& findings, Step& step) {
   std::map<ObjectId, FileType> by_name;

@@ -1,30 +1,26 @@
 #include "backup/rolling/sweep.h"
 
-#include <xxhash.h>
+#include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 
 #include "backup/night/wind_down.h"
-#include "backup/rolling/review.h"
+#include "backup/rolling/large_directories.h"
+#include "backup/rolling/name_hashes.h"
 #include "backup/run/stand_ins.h"
+#include "store/side_by_side.h"
 
 namespace sheaf {
 namespace {
 
-// Of the objects table, for one task: worth its requests, and few enough that all walkers get some.
-constexpr uint64_t kRowsPerSweep = 65536;
+constexpr size_t kMostPieces = 512;
 constexpr uint64_t kMostHeldBytes = 4 * kMiB;
-constexpr size_t kPage = 2048;
-// Neighbouring ids lie on one server. With few calls for each batch, a walker is at work on several stretches.
-constexpr size_t kCheckConcurrency = 16;
-
-uint64_t hashOfBytes(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
-
-// Its upper half is hashOfName().
-uint64_t hashOfEntry(uint64_t of_name, ObjectId object) {
-  return (of_name & ~uint64_t{UINT32_MAX}) | (XXH3_64bits_withSeed(&object, sizeof object, of_name) & UINT32_MAX);
-}
+// Neighbouring ids lie on one server, so a walker is at work on several stretches, and none may have all its calls.
+constexpr size_t kSweepsAtOnce = 12;
+constexpr size_t kBatchesAtOnce = 4;
+constexpr size_t kLeastCallsOfBatch = 16;
 
 uint64_t hashOfStatus(const Attributes& of) {
   const uint64_t fields[] = {static_cast<uint64_t>(of.type),
@@ -61,54 +57,65 @@ struct Expected {
   std::optional<Names> names;  // a directory without has too many
 };
 
-Partitioning sweeping(size_t width) { return {BackupTask::kSweepShare, kRowsPerSweep, kIdBytes, shareOf(width, 4)}; }
+// Consecutive pieces of one stretch.
+struct Pieces {
+  std::vector<KeyRange> ranges;
+  bool are_small = false;
+};
 
-// It reads no byte of a large layer beyond the range, if that can be held.
-Cursor scanOnce(Walk& walk, TableId id, const KeyRange& range) {
-  // A small one, such as tonight's, is fetched whole, and then costs this walker's other tasks no request.
-  Table small = overlapping(tableOf(walk.tables, id), range);
-  std::erase_if(small, [&](const Segment& segment) { return segment.size > walk.store().requestCostBytes(); });
-  TableReader(walk.cache, std::move(small)).scan(range, Deletions::kShow);
-  TableReader& table = id == kNamesTable ? walk.catalog.names : walk.catalog.objects;
-  const bool fits = table.divideWork(range, kMostHeldBytes, 2).size() == 1;
-  return fits ? table.scanWhole(range, Deletions::kHide) : table.scan(range);
+Task taskFor(const Pieces& pieces, size_t width) {
+  return makeTask(BackupTask::kSweepShare, pieces, std::max<size_t>(width / kSweepsAtOnce, 1));
 }
 
-void leaveStretchDue(Walk& walk, ObjectId id, Step& step) {
-  const RescanSchedule& schedule = walk.state.rolling.rescan_schedule;
-  step.put(kFindingsTable, keysOf(schedule, schedule.placeOf(id)).from + '\0', {});
-}
-
-// True if the run is winding down. The stretch of that id then stays due.
-bool leavesUnswept(Walk& walk, ObjectId id, Step& step) {
-  if (walk.source.allows(WindDownSource::Calls::kAll)) return false;
-  leaveStretchDue(walk, id, step);
-  return true;
+uint32_t callsOfBatch(const Walk& walk, size_t objects) {
+  const size_t most = std::max(kLeastCallsOfBatch, walk.source.info().width / (kSweepsAtOnce * kBatchesAtOnce));
+  return walk.weighRequests(std::min(objects, most));
 }
 
 void report(Walk& walk, const std::vector<Finding>& findings, Step& step) {
   if (!walk.state.during(kSweepBeside)) return reviewFindings(walk, findings, step);
-  for (const Finding& finding : findings) step.put(kFindingsTable, idKey(finding.id), encode(finding));
+  for (Finding finding : findings) {
+    if (finding.names == Finding::kTooMany) {
+      spawnHashingNames(walk, finding.id, step);
+      finding.names = Finding::kSameNames;
+    }
+    if (!finding.isEmpty()) step.put(kFindingsTable, idKey(finding.id), encode(finding));
+  }
 }
 
-class Sweep {
+// What the catalog has in a range of ids, batch by batch. Any fiber may use it.
+class Batches {
  public:
-  Sweep(Walk& walk, const KeyRange& range, Step& step) : walk_(walk), range_(range), step_(step) {}
+  Batches(Walk& walk, const KeyRange& range) : walk_(walk), range_(range) {
+    const auto openNames = [&] {
+      if (walk.source.info().trust.opensById()) names_ = scanOnce(walk, kNamesTable, range);
+    };
+    sideBySide(walk.store(), [&] { objects_ = scanOnce(walk, kObjectsTable, range); }, openNames);
+  }
 
-  void run() {
-    for (Cursor rows = scanOnce(walk_, kObjectsTable, range_); rows.row();) {
+  // Empty at the end. `step` gets the reviews of a source that cannot open ids.
+  std::vector<Expected> next(Step& step) {
+    const Budget::Lease turn = reading_.take();
+    names_in_batch_ = 0;
+    const SweepShape& shape = sweepShape();
+    for (Cursor& rows = *objects_; rows.row() && batch_.size() < shape.batch && names_in_batch_ < shape.most_names;) {
       const ObjectKey key = parseObjectKey(rows.row()->key);
       if (key.part == ObjectPart::kRecord) {
-        take(key.id, rows);
+        take(key.id, rows, step);
       } else {
         rows.next();
       }
     }
-    spawnChecks();
+    return std::exchange(batch_, {});
+  }
+
+  // The ids that no batch has had yet.
+  std::optional<KeyRange> rest() const {
+    return objects_->row() ? std::optional(KeyRange{idKey(keyId(objects_->row()->key)), range_.to}) : std::nullopt;
   }
 
  private:
-  void take(ObjectId id, Cursor& rows) {
+  void take(ObjectId id, Cursor& rows, Step& step) {
     const ObjectRecord record = decodeRecord(rows.row()->value);
     const FileType type = record.attributes.type;
     bool is_seen = id == walk_.catalog.root;
@@ -120,8 +127,8 @@ class Sweep {
     }
     const bool is_directory = type == FileType::kDirectory;
     if (!walk_.source.info().trust.opensById()) {
-      if (id == walk_.catalog.root) spawnReviewOfRoot(step_);
-      if (is_directory) spawnReview({id}, step_);
+      if (id == walk_.catalog.root) spawnReviewOfRoot(step);
+      if (is_directory) spawnReview({id}, step);
       return;
     }
     // Every run tries those again that could not be read.
@@ -134,23 +141,20 @@ class Sweep {
     if (is_directory) expected.names = namesOf(id);
     names_in_batch_ += expected.names ? expected.names->size() : 0;
     batch_.push_back(std::move(expected));
-    if (batch_.size() == kBatchEntries || names_in_batch_ >= kMostSweptNames) spawnChecks();
   }
 
   // Nothing if there are too many.
   std::optional<Names> namesOf(ObjectId directory) {
-    if (!names_) names_ = scanOnce(walk_, kNamesTable, {idKey(directory), range_.to});
     const Bytes prefix = idKey(directory);
     Names names;
     for (names_->seek(prefix); names_->row() && names_->row()->key.starts_with(prefix); names_->next()) {
-      if (names.size() == kMostSweptNames) return std::nullopt;
+      if (names.size() == sweepShape().most_names) return std::nullopt;
       const uint64_t name = hashOfBytes(names_->row()->key.substr(kIdBytes));
       const NameRow row = decodeName(names_->row()->value);
       if (row.excluded) {
         names.stubs.push_back(name);
       } else {
-        const bool by_id = walk_.source.info().lists_ids;
-        names.entries.push_back(hashOfEntry(name, by_id ? row.id : ObjectId{0, walk_.source.numberOf(row.id)}));
+        names.entries.push_back(hashOfSaved(walk_, name, row));
       }
     }
     std::ranges::sort(names.entries);
@@ -158,28 +162,16 @@ class Sweep {
     return names;
   }
 
-  void spawnChecks() {
-    if (batch_.empty()) return;
-    const uint32_t weight = walk_.weighRequests(std::min(batch_.size(), kCheckConcurrency));
-    step_.spawn(makeTask(BackupTask::kCheckShare, std::exchange(batch_, {}), weight));
-    names_in_batch_ = 0;
-  }
-
   Walk& walk_;
-  const KeyRange& range_;
-  Step& step_;
+  const KeyRange range_;
   const bool by_status_ = std::ranges::binary_search(walk_.state.rolling.by_status,
                                                      walk_.state.rolling.rescan_schedule.placeOf(keyId(range_.from)));
+  Budget reading_{1};
+  std::optional<Cursor> objects_;
   std::optional<Cursor> names_;
   std::vector<Expected> batch_;
   uint64_t names_in_batch_ = 0;
 };
-
-void runSweep(Walk& walk, const KeyRange& range, Step& step) {
-  if (leavesUnswept(walk, keyId(range.from), step)) return;
-  if (!spawnPartitions(walk.catalog.objects, range, sweeping(walk.source.info().width), step))
-    Sweep(walk, range, step).run();
-}
 
 ObjectCapture askFor(const Expected& expected) {
   ObjectCapture asked{expected.id, expected.type, {.status_will_do = expected.status.has_value()}};
@@ -188,12 +180,6 @@ ObjectCapture askFor(const Expected& expected) {
 }
 
 bool isSilence(const Outcome& outcome) { return !outcome.ok() && outcome.error == kSilent.error; }
-
-// Nothing if the directory is gone.
-std::optional<Finding::Names> namesAfter(const Outcome& failure) {
-  if (failure.gone()) return std::nullopt;
-  return isSilence(failure) ? Finding::kNamesUnanswered : Finding::kUnlisted;
-}
 
 Finding::Object compare(const Expected& expected, const ObjectCapture& asked) {
   if (isSilence(asked.outcome)) return Finding::kUnanswered;
@@ -208,7 +194,7 @@ Finding::Object compare(const Expected& expected, const ObjectCapture& asked) {
 // Those at `places`.
 void compareObjects(Walk& walk, const std::vector<Expected>& batch, std::span<const size_t> places,
                     std::vector<Finding>& findings) {
-  const size_t width = walk.weighRequests(kCheckConcurrency);
+  const size_t width = callsOfBatch(walk, batch.size());
   for (std::vector<ObjectCapture> run; !places.empty(); run.clear()) {
     for (const size_t i : places | std::views::take(width)) run.push_back(askFor(batch[i]));
     if (!walk.source.captureAll(run)) break;
@@ -226,17 +212,18 @@ void compareObjects(Walk& walk, const std::vector<Expected>& batch, std::span<co
 std::optional<Finding::Names> compareNames(Walk& walk, Directory& directory, const Names& expected,
                                            std::vector<uint32_t>& differing) {
   std::vector<uint64_t> found;
-  size_t most = std::min(kPage, expected.size() + 1);
-  for (std::optional<uint64_t> cookie = 0; cookie; most = kPage) {
-    if (found.size() > kMostSweptNames) return Finding::kTooMany;
+  size_t most = std::min(kSweptPage, expected.size() + 1);
+  for (std::optional<uint64_t> cookie = 0; cookie; most = kSweptPage) {
+    if (found.size() > sweepShape().most_names) return Finding::kTooMany;
     DirectoryPage page;
     if (const Outcome outcome = directory.list(*cookie, most, page); !outcome.ok()) return namesAfter(outcome);
     cookie = page.resume;
     for (const DirectoryEntry& entry : page.entries) {
       const uint64_t name = hashOfBytes(entry.name);
       if (std::ranges::binary_search(expected.stubs, name)) continue;
-      if (!entry.id && entry.number == 0) return Finding::kUnlisted;
-      found.push_back(hashOfEntry(name, walk.source.info().lists_ids ? entry.id : ObjectId{0, entry.number}));
+      const std::optional<uint64_t> hash = hashOfListed(walk, name, entry);
+      if (!hash) return Finding::kUnlisted;
+      found.push_back(*hash);
     }
   }
   std::ranges::sort(found);
@@ -257,8 +244,9 @@ bool compareDirectory(Walk& walk, const Expected& expected, Finding& finding) {
   return names && status && hashOfStatus(*status) == expected.status;
 }
 
-void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
-  if (leavesUnswept(walk, batch[0].id, step)) return;
+// Returns the number of its findings.
+size_t check(Walk& walk, const std::vector<Expected>& batch, Step& step) {
+  if (leavesUnswept(walk, batch[0].id, step)) return 0;
   std::vector<Finding> findings;
   std::vector<size_t> directories;
   for (const Expected& expected : batch) {
@@ -268,10 +256,10 @@ void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
     if (expected.type == FileType::kDirectory && !expected.names) finding.names = Finding::kTooMany;
   }
   {
-    const Budget::Lease requests = walk.requests.take(walk.weighRequests(std::min(batch.size(), kCheckConcurrency)));
+    const Budget::Lease requests = walk.requests.take(callsOfBatch(walk, batch.size()));
     // The names come first, so that a directory which goes meanwhile is missed as an object.
     std::vector<bool> is_same(batch.size());
-    parallelFor(directories.size(), walk.weighRequests(kCheckConcurrency), [&](size_t k) {
+    parallelFor(directories.size(), callsOfBatch(walk, batch.size()), [&](size_t k) {
       is_same[directories[k]] = compareDirectory(walk, batch[directories[k]], findings[directories[k]]);
     });
     std::vector<size_t> places;
@@ -284,6 +272,13 @@ void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
   // Nothing says that those have changed, and a server that is down can have a large part of the share.
   if (std::erase_if(findings, std::mem_fn(&Finding::isUnanswered)) > 0) leaveStretchDue(walk, batch[0].id, step);
   if (!leavesUnswept(walk, batch[0].id, step)) report(walk, findings, step);
+  return findings.size();
+}
+
+void runChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) { check(walk, batch, step); }
+
+void spawnChecks(const Walk& walk, const std::vector<Expected>& batch, Step& step) {
+  step.spawn(makeTask(BackupTask::kCheckShare, batch, callsOfBatch(walk, batch.size())));
 }
 
 // The walk can tell which entry kills its walkers.
@@ -298,7 +293,127 @@ void salvageChecks(Walk& walk, const std::vector<Expected>& batch, Step& step) {
   report(walk, all, step);
 }
 
+// A step checks the first of its task's pieces, and spawns the others as one task. So a stretch takes one of a walker's
+// places however large it is, all servers have stretches under way, and what waits is only ranges of keys.
+class Sweeper {
+ public:
+  explicit Sweeper(Walk& walk) : walk_(walk) {}
+
+  void sweep(Pieces pieces, bool is_salvaged, Step& step) {
+    std::vector<KeyRange>& ranges = pieces.ranges;
+    const ObjectId first = keyId(ranges.at(0).from);
+    if (leavesUnswept(walk_, first, step)) return;
+    const uint64_t times_full = times_full_;
+    times_full_ += ++running_ >= kSweepsAtOnce;
+    const absl::Cleanup end = [this] { --running_; };
+    if (!pieces.are_small) {
+      const std::vector<KeyRange> parts =
+          walk_.catalog.objects.divide(ranges[0], sweepShape().rows_in_piece, kMostPieces, kIdBytes);
+      if (parts.size() == kMostPieces) {
+        for (const KeyRange& part : parts) spawn({{part}}, step);
+        return;
+      }
+      pieces = {parts, /*are_small=*/true};
+    }
+    std::unique_ptr<Batches> batches = open(ranges[0]);
+    if (is_salvaged || !checkSome(*batches, step)) {
+      for (std::vector<Expected> batch; !(batch = batches->next(step)).empty();) spawnChecks(walk_, batch, step);
+    }
+    if (const std::optional<KeyRange> rest = batches->rest()) {
+      ranges[0] = *rest;
+      if (begun_.size() == kSweepsAtOnce) begun_.pop_front();
+      begun_.push_back(std::move(batches));
+    } else {
+      ranges.erase(ranges.begin());
+    }
+    // If the walker has had room all the while, nothing waits here, and other walkers may be idle too.
+    if (ranges.size() > 1 && times_full_ == times_full) {
+      const auto middle = ranges.begin() + std::ssize(ranges) / 2;
+      spawn({{middle, ranges.end()}, /*are_small=*/true}, step);
+      ranges.erase(middle, ranges.end());
+    }
+    if (!ranges.empty()) spawn(pieces, step);
+  }
+
+ private:
+  void spawn(const Pieces& pieces, Step& step) const { step.spawn(taskFor(pieces, walk_.source.info().width)); }
+
+  std::unique_ptr<Batches> open(const KeyRange& range) {
+    const auto found = std::ranges::find_if(begun_, [&](const std::unique_ptr<Batches>& each) {
+      return each->rest()->from == range.from && each->rest()->to == range.to;
+    });
+    if (found == begun_.end()) return std::make_unique<Batches>(walk_, range);
+    std::unique_ptr<Batches> batches = std::move(*found);
+    begun_.erase(found);
+    return batches;
+  }
+
+  // False if the other batches need tasks of their own. Those hold what the catalog has, so that no try after an outage
+  // reads it again, and each has a step for the files that its review stores.
+  bool checkSome(Batches& batches, Step& step) {
+    const Instant ends = now() + sweepShape().longest_step;
+    size_t reviewed = 0;
+    bool has_failed = false;
+    const auto goesWell = [&] { return !has_failed && reviewed < sweepShape().batch; };
+    const auto hasTime = [&] { return now() < ends && walk_.source.allows(WindDownSource::Calls::kAll); };
+    parallelFor(kBatchesAtOnce, kBatchesAtOnce, [&](size_t) {
+      do {
+        const std::vector<Expected> batch = batches.next(step);
+        if (batch.empty()) return;
+        try {
+          step.runPart([&](Step& part) {
+            const size_t findings = check(walk_, batch, part);
+            if (!walk_.state.during(kSweepBeside)) reviewed += findings;
+          });
+          step.noteProgress();
+        } catch (const Error& error) {
+          if (error.fault() != Fault::kUnavailable) throw;
+          has_failed = true;
+          spawnChecks(walk_, batch, step);
+        }
+      } while (goesWell() && hasTime());
+    });
+    return goesWell();
+  }
+
+  Walk& walk_;
+  size_t running_ = 0;
+  uint64_t times_full_ = 0;
+  std::deque<std::unique_ptr<Batches>> begun_;  // for the next steps, which mostly run here
+};
+
 }  // namespace
+
+SweepShape& sweepShape() {
+  thread_local SweepShape shape;
+  return shape;
+}
+
+Cursor scanOnce(Walk& walk, TableId id, const KeyRange& range) {
+  // A small one, such as tonight's, is fetched whole, and then costs this walker's other tasks no request.
+  Table small = overlapping(tableOf(walk.tables, id), range);
+  std::erase_if(small, [&](const Segment& segment) { return segment.size > walk.store().requestCostBytes(); });
+  TableReader(walk.cache, std::move(small)).scan(range, Deletions::kShow);
+  TableReader& table = id == kNamesTable ? walk.catalog.names : walk.catalog.objects;
+  const bool fits = table.divideWork(range, kMostHeldBytes, 2).size() == 1;
+  return fits ? table.scanWhole(range, Deletions::kHide) : table.scan(range);
+}
+
+void leaveStretchDue(Walk& walk, ObjectId id, Step& step) {
+  const RescanSchedule& schedule = walk.state.rolling.rescan_schedule;
+  step.put(kFindingsTable, keysOf(schedule, schedule.placeOf(id)).from + '\0', {});
+}
+
+bool leavesUnswept(Walk& walk, ObjectId id, Step& step) {
+  if (walk.source.allows(WindDownSource::Calls::kAll)) return false;
+  leaveStretchDue(walk, id, step);
+  return true;
+}
+
+std::optional<Finding::Names> namesAfter(const Outcome& failure) {
+  if (failure.gone()) return std::nullopt;
+  return isSilence(failure) ? Finding::kNamesUnanswered : Finding::kUnlisted;
+}
 
 KeyRange keysOf(const RescanSchedule& rescan_schedule, uint32_t place) {
   const bool is_last = place + 1 == rescan_schedule.stretches.size();
@@ -306,13 +421,10 @@ KeyRange keysOf(const RescanSchedule& rescan_schedule, uint32_t place) {
           is_last ? Bytes() : idKey(rescan_schedule.stretches[place + 1].from)};
 }
 
-Task makeSweepTask(const KeyRange& ids, size_t width) {
-  const Partitioning how = sweeping(width);
-  return makeTask(how.kind.value, ids, how.weight);
-}
+Task makeSweepTask(const KeyRange& ids, size_t width) { return taskFor({{ids}}, width); }
 
 ObjectId firstSweptId(const Task& task) {
-  if (task.kind == AnyKind(BackupTask::kSweepShare).value) return keyId(decode<KeyRange>(task.state).from);
+  if (task.kind == AnyKind(BackupTask::kSweepShare).value) return keyId(decode<Pieces>(task.state).ranges.at(0).from);
   if (task.kind == AnyKind(BackupTask::kCheckShare).value) return decode<std::vector<Expected>>(task.state)[0].id;
   return {};
 }
@@ -351,7 +463,12 @@ LeftOfShare takeLeftOfShare(Planner& run) {
 }
 
 void addSweepTasks(TaskKinds& kinds, Walk& walk) {
-  kinds.add(BackupTask::kSweepShare, walk, runSweep);
+  const auto handler = [&sweeper = kinds.own<Sweeper>(walk)](bool is_salvaged) {
+    return [&sweeper, is_salvaged](const Task& task, Step& step) {
+      sweeper.sweep(decode<Pieces>(task.state), is_salvaged, step);
+    };
+  };
+  kinds.add(BackupTask::kSweepShare, handler(false), handler(true));
   kinds.add(BackupTask::kCheckShare, walk, runChecks, salvageChecks);
 }
 

@@ -10,14 +10,32 @@
 
 #include <set>
 
+#include "backup/rolling/review.h"
 #include "backup/run/planner.h"
-#include "backup/walk/walk.h"
 #include "engine/task_kinds.h"
 
 namespace sheaf {
 
-// One task lists no more, and a larger directory is left to the walk, which divides it.
-constexpr uint64_t kMostSweptNames = 65536;
+// Tests make all of these smaller.
+struct SweepShape {
+  // Of the objects table, for one step: worth its requests, and few enough that all walkers get some.
+  uint64_t rows_in_piece = 65536;
+  size_t batch = kBatchEntries;
+  // One task compares no more of a directory. A larger one is left to large_directories.h, or in a stage to the walk.
+  uint64_t most_names = 65536;
+  Duration longest_step = 2s;  // it begins no batch after that
+};
+SweepShape& sweepShape();
+constexpr size_t kSweptPage = 2048;
+
+// Of the names or the objects. It reads no byte of a large layer beyond the range, if that can be held.
+Cursor scanOnce(Walk& walk, TableId id, const KeyRange& range);
+// The one that has the id.
+void leaveStretchDue(Walk& walk, ObjectId id, Step& step);
+// Does that if the run is winding down, and says so.
+bool leavesUnswept(Walk& walk, ObjectId id, Step& step);
+// After a listing has failed. Nothing if the directory is gone.
+std::optional<Finding::Names> namesAfter(const Outcome& failure);
 
 KeyRange keysOf(const RescanSchedule& rescan_schedule, uint32_t place);
 Task makeSweepTask(const KeyRange& ids, size_t width);

@@ -149,8 +149,10 @@ enum class BackupTask : uint8_t {
   kReview,
   kJudgeShare,
   kCheckShare,
-  kFindLarge,
+  kHashSavedNames,
+  kHashListedNames,
   kStrikeFindings,
+  kStrikeNames,
 
   // projects/
   kPostMarks,

@@ -87,9 +87,8 @@ struct RollingState {
   // Some files may have been written without a record since their last look, and all of those are due.
   bool needs_all = false;
   KnownOpens opens;
-  RescanSchedule::Share beside;     // what background tasks are sweeping
-  bool has_reviewed_large = false;  // the directories of those stretches that have too many names for the sweep
-  bool was_cut = false;             // the last share that was begun, by a deadline
+  RescanSchedule::Share beside;  // what background tasks are sweeping
+  bool was_cut = false;          // the last share that was begun, by a deadline
   Unreviewed unreviewed;
   // When each stretch was swept but for what a silent server has. Zero if not since its last look, and empty if none
   // was.

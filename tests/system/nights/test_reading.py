@@ -1,5 +1,7 @@
 """How much a night reads: of its catalog, in bytes as the summary's `stages` count them, and of its source."""
 
+import time
+
 import pytest
 
 from mounts import needs_root
@@ -38,6 +40,8 @@ def test_the_rolling_rescan_of_a_mount_opens_one_file_in_four(repo, simfs_up, tm
     source = simfs_up("--files", 3000, "--sizes", "tiny")
     with mounted(source, tmp_path / "mount") as path:
         repo.backup(path, *WALKERS)
+        # For a second, the servers count no answer that the mount has had already.
+        time.sleep(1.5)
         opened, asked = requests(source, "getxattrs"), requests(source, "getattr")
         night = repo.backup(path, *WALKERS, "--rescan-every", "40s")
     stages = [stage["name"] for stage in night["stages"]]

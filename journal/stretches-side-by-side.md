@@ -1,0 +1,50 @@
+# Stretches side by side, and large directories in the sweep
+
+**The problems.** A night's floor is nearly all the rolling rescan's. At 1.2 billion files that took 118 to 340 s, for a floor of 40.
+
+- A task cut its stretch into pieces, and each piece into batches. The newest task runs first, so a walker stayed in one stretch, and so at one server, until that was done. 80 walkers fell on 32 servers by chance.
+- Each batch was a task that held what the catalog has of 512 objects. Those that waited were stored with every checkpoint.
+- Each night had a stage that looked for directories with over 65,536 names. If it found one, the walk listed, merged and compared it, in three more stages. They stood between the cuts and the late records, so they made more changes late.
+
+All figures are of the nights of `bench/network.py`, with 12.5 million files, `--greedy` and a store without a limit, on a very crowded machine. Trust the counts, and not the times.
+
+## One place for a stretch
+
+A step checks one piece itself, for about 2 s at most, and spawns the rest of its stretch as one task. So a stretch takes one of a walker's twelve places, however large it is. With 15 walkers or more, all of a night's 180 stretches are under way from the start,
+and each server is busy until its own work ends. A walker that has had room throughout a step halves the rest, which also feeds idle walkers.
+
+| Option | Result |
+|---|---|
+| The lead deals out pieces of all stretches in turn | Not built. The lead would read every index, and each piece would fetch its upper layers by itself. |
+| Pass over the tasks of a busy server | It was there already. But a walker's queue held one stretch, so there was nothing to pass to. |
+| The rest of a piece is read again by the next step | 1,164 reads in the sweep, for 609. |
+| **The walker keeps its cursors for the next step** | 807. What is left are steals. |
+| Four batches of 192 calls for each stretch, from the walker's 3,072 | 170,000 to 190,000 operations a second, of 213,000. Only 16 batches fit, and they gather at one server. |
+| **Four of 64** | About 200,000, as with the old tasks. At this size a stretch is one piece, so the old ones were even too. |
+| Halve when fewer than twelve run at the step's end | A test showed that steps which end together all halve. |
+
+Batches still become tasks if a server is down, since each try would otherwise read the catalog again, and if a piece has killed a walker, or a stage has many findings to store.
+
+**By itself** this took the largest process from 215 MiB to 127, and the bytes that a quiet night writes from 54 MB to 44. Its aim, even servers at full size, is shown only by a test that counts the stretches under way.
+
+## Large directories
+
+The catalog has a directory's names in one order, and a listing in another. Background tasks have no second stage. But the findings are struck in one, so both sides now write 8 bytes a name, in 1,024 buckets by the name's hash, and that stage compares them.
+
+| Option | Why not |
+|---|---|
+| Let one task hold a million names | It would do for the benchmark's directory, and not for one of 60 million. |
+| Sums for each bucket | A logged name would hide a missed one. |
+| Look for large directories in another stage | It saves one stage of four. |
+
+The bucket adds 10 bits to the 32 of a name's hash. So among a million logged names of one directory, a missed one is struck by chance once in four million times, and found in the next lap.
+
+**By itself** this saves one stage in every night. In the night of the large directory it saves four, with the judging, which took 3.4 s of 23, or 9 s of 92 with the store's limit. Striking takes 0.05 s more.
+
+**The price.** A name that the log has missed in a large directory now takes a second backup, as in any other.
+
+## Tests
+
+The seeded nights and the simulator draw pieces of 1 to 3 rows, batches of 1 or 2, steps of one batch, and directories that are large from 2 to 4 names on.
+
+
