@@ -14,6 +14,9 @@ namespace {
 enum class Effort : int8_t { kNone = 0, kFast = -7, kFull = 1 };
 
 constexpr size_t kLeastCompressedBytes = 64;
+// A table's blocks are this small. Much of what their rows share is shorter than the 6 bytes that zstd would look for.
+constexpr size_t kLargestSmallBytes = 32 * kKiB;
+constexpr int kShortestMatchInSmall = 4;
 // Blocks from this size are judged by a sample, of a 128th of their bytes from all over them.
 constexpr size_t kLeastSampledBytes = 256 * kKiB;
 constexpr size_t kSampleSlices = 8;
@@ -30,11 +33,13 @@ constexpr double kSampleError = 1.01;
 }  // namespace
 
 struct Compressor::State {
-  size_t run(Effort effort, ByteView plain, char* out) {
+  // With a `shortest_match` of 0, zstd chooses.
+  size_t run(Effort effort, ByteView plain, char* out, int shortest_match = 0) {
     if (effort == Effort::kNone) return plain.size();
     if (!compressor) compressor.reset(ZSTD_createCCtx());
-    const size_t size = ZSTD_compressCCtx(compressor.get(), out, bound(plain.size()), plain.data(), plain.size(),
-                                          static_cast<int>(effort));
+    ZSTD_CCtx_setParameter(compressor.get(), ZSTD_c_compressionLevel, static_cast<int>(effort));
+    ZSTD_CCtx_setParameter(compressor.get(), ZSTD_c_minMatch, shortest_match);
+    const size_t size = ZSTD_compress2(compressor.get(), out, bound(plain.size()), plain.data(), plain.size());
     SHEAF_ASSERT(ZSTD_isError(size) == 0);
     return size;
   }
@@ -86,7 +91,8 @@ size_t Compressor::bound(size_t plain_bytes) { return ZSTD_compressBound(plain_b
 
 std::optional<size_t> Compressor::compress(ByteView plain, char* out, bool hurried) {
   if (plain.size() < kLeastCompressedBytes) return std::nullopt;
-  const size_t size = plain.size() < kLeastSampledBytes ? state_->run(Effort::kFull, plain, out)
+  const int shortest_match = plain.size() <= kLargestSmallBytes ? kShortestMatchInSmall : 0;
+  const size_t size = plain.size() < kLeastSampledBytes ? state_->run(Effort::kFull, plain, out, shortest_match)
                                                         : state_->compressLarge(plain, out, hurried);
   return size < plain.size() ? std::optional(size) : std::nullopt;
 }

@@ -86,6 +86,16 @@ TEST_F(CompressorTest, TextGetsTheFullEffort) {
   EXPECT_LT(storedShare([&] { return toHex(noise(kMiB / 2)); }, /*hurried=*/true), 1.03);
 }
 
+TEST_F(CompressorTest, ShortRepeatsInSmallBlocksAreFound) {
+  const auto rows = [&] {
+    const Bytes shared = noise(40);
+    Bytes bytes;
+    while (bytes.size() <= 16 * kKiB) bytes += shared.substr(random_() % 8 * 5, 5) + noise(3);
+    return bytes;
+  };
+  EXPECT_LT(storedShare(rows), 0.95);
+}
+
 TEST_F(CompressorTest, RepeatsThatNoSampleShowsAreFound) {
   const auto repeating = [&] {
     Bytes bytes = noise(100'003);

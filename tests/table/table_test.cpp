@@ -138,7 +138,7 @@ TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
     Model model(1);
     constexpr uint64_t kRows = 400000;
     const Table table = writeLarge(model, kRows);
-    ASSERT_EQ(table.size(), 6);
+    ASSERT_EQ(table.size(), 5);
     EXPECT_EQ(overlapDepth(table), 1);
     WatchedStore& store = model.store;
     store.request_cost = kMiB;
