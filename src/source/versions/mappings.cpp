@@ -16,6 +16,8 @@ constexpr uint64_t kWindow = 16 * kMiB;
 // So little is mapped without asking what is in memory: it is about to be read.
 constexpr uint64_t kReadAnyway = 128 * kKiB;
 constexpr uint64_t kReadWhole = kMiB;
+// Of those that one entry of a page table maps, on any processor. A shorter mapping cannot hold one.
+constexpr uint64_t kSmallestHugePage = kMiB;
 constexpr uint64_t kPresent = uint64_t{1} << 63;
 constexpr uint64_t kExclusive = uint64_t{1} << 56;
 
@@ -108,12 +110,20 @@ bool Mappings::pagesMappedElsewhere(const Node& file, Span pages) const {
   std::vector<uint64_t> entries(size / page);
   // Where a huge page is mapped as one, the map says of all its parts what is true of the first. An address that is
   // one page out of step with the offset prevents that.
-  void* room = ::mmap(nullptr, size + page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (room == MAP_FAILED) return true;
-  const absl::Cleanup release = [&] { ::munmap(room, entries.size() * page + page); };
-  const bool in_step = (reinterpret_cast<uintptr_t>(room) - start) / page % 2 == 0;
-  void* mapping = ::mmap(static_cast<char*>(room) + (in_step ? page : 0), size, PROT_READ,
-                         MAP_SHARED | MAP_POPULATE | MAP_FIXED, file.fd(), static_cast<off_t>(start));
+  char* room = nullptr;
+  char* place = nullptr;
+  if (size >= kSmallestHugePage) {
+    room = static_cast<char*>(::mmap(nullptr, size + page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    if (room == MAP_FAILED) return true;
+    const bool in_step = (reinterpret_cast<uintptr_t>(room) - start) / page % 2 == 0;
+    place = room + (in_step ? page : 0);
+  }
+  void* mapping = ::mmap(place, size, PROT_READ, MAP_SHARED | MAP_POPULATE | (place != nullptr ? MAP_FIXED : 0),
+                         file.fd(), static_cast<off_t>(start));
+  const absl::Cleanup release = [&] {
+    if (room != nullptr) ::munmap(room, pages.size + page);
+    if (room == nullptr && mapping != MAP_FAILED) ::munmap(mapping, pages.size);
+  };
   if (mapping == MAP_FAILED) return errno != ENODEV;
   const auto at = static_cast<off_t>(reinterpret_cast<uintptr_t>(mapping) / page * sizeof(uint64_t));
   const bool told = ::pread(page_map_.fd(), entries.data(), entries.size() * sizeof(uint64_t), at) > 0;
