@@ -79,20 +79,20 @@ Block::Block(Bytes plain) : plain_(std::move(plain)) {
 
   char* out = keys_.data();
   const char* const end = out + key_bytes;
-  Row row{ByteView(keys_).substr(0, 0)};
+  ByteView key = ByteView(keys_).substr(0, 0);
+  uint64_t stamp = 0;
   for (uint64_t i = 0; i < count; ++i) {
     const uint64_t head = keys.varint();
-    if ((head & kNewStamp) != 0) row.stamp = keys.varint();
-    row.deleted = (head & kDeleted) != 0;
-    row.value = values.raw(head >> kFlagBits);
+    if ((head & kNewStamp) != 0) stamp = keys.varint();
+    const ByteView value = values.raw(head >> kFlagBits);
     const uint64_t shared = keys.varint();
     const ByteView suffix = keys.sized();
-    if (shared > row.key.size() || shared + suffix.size() > static_cast<size_t>(end - out)) Decoder::malformed();
-    std::memcpy(out, row.key.data(), shared);
+    if (shared > key.size() || shared + suffix.size() > static_cast<size_t>(end - out)) Decoder::malformed();
+    std::memcpy(out, key.data(), shared);
     std::memcpy(out + shared, suffix.data(), suffix.size());
-    row.key = {out, shared + suffix.size()};
-    out += row.key.size();
-    rows_.push_back(row);
+    key = {out, shared + suffix.size()};
+    out += key.size();
+    rows_.emplace_back() = {key, value, stamp, (head & kDeleted) != 0};
   }
   if (!keys.done() || !values.done()) Decoder::malformed();
 }

@@ -29,6 +29,10 @@ void prefetchParts(const EntryCapture& each) {
   prefetch(each.capture.contents->bytes.view().data());
 }
 
+void prefetchServers(const EntryCapture& each) {
+  for (const LayoutExtent& extent : each.capture.attributes.layout.extents) prefetch(extent.servers.data());
+}
+
 }  // namespace
 
 Decision EntryTaker::decideOn(Facts& facts, const Prefetched& prefetched) {
@@ -118,6 +122,7 @@ void EntryTaker::takeRun(std::span<const Entry> entries, std::span<Prefetched> p
   }
   if (!captures.empty()) directory_.captureAll(*request, captures);
   std::ranges::for_each(captures, prefetchParts);
+  std::ranges::for_each(captures, prefetchServers);
   // In a first walk nothing is looked up after a capture.
   std::vector<size_t> waiting;
   for (size_t i = 0; i < entries.size(); ++i)

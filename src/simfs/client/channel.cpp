@@ -13,6 +13,7 @@ constexpr size_t kSendBytes = 256 * kKiB;
 constexpr size_t kWideClient = 128;  // outstanding requests
 constexpr size_t kFullSend = 256;
 constexpr uint64_t kCallsAhead = 12;
+constexpr size_t kResultBytesAhead = 128;
 constexpr int kGatherRounds = 32;
 constexpr int kQuietRounds = 2;
 constexpr Duration kShortestHold = 200us;
@@ -39,18 +40,20 @@ size_t Channel::begin(Op op) {
   return start;
 }
 
-uint64_t Channel::submit(size_t start, Op op, Call call) {
+uint64_t Channel::submit(size_t start, Op op, Batch& batch, Batch::Reader reader, void* result) {
   endMessage(messages_, start, static_cast<uint32_t>(end_), static_cast<uint8_t>(op));
   if (end_ - oldest_ == calls_.size()) {
     // With the ring twice in a row, every number is where the larger one expects it.
     calls_.resize(2 * calls_.size());
     std::copy_n(calls_.begin(), end_ - oldest_, calls_.begin() + static_cast<ptrdiff_t>(end_ - oldest_));
   }
-  call.timed = op >= Op::kLookUp;
-  call.changes = isChange(op);
-  call.position = dropped_bytes_ + start;
-  call.size = messages_.size() - start;
-  callAt(end_) = call;
+  callAt(end_) = {.batch = &batch,
+                  .reader = reader,
+                  .result = result,
+                  .position = dropped_bytes_ + start,
+                  .size = static_cast<uint32_t>(messages_.size() - start),
+                  .timed = op >= Op::kLookUp,
+                  .changes = isChange(op)};
   ++traffic_->submitted;
   ++traffic_->outstanding;
   if (fibers_.size() == 0) fibers_.spawn([this] { run(); });
@@ -226,7 +229,7 @@ void Channel::receiveReplies(const Stream& stream, MessageReader& reader) {
       // Replies mostly come in order, and what waits for them has long left the processor's cache.
       for (ahead = std::max(ahead, number); ahead < std::min(number + kCallsAhead, next_to_send_); ++ahead) {
         prefetch(callAt(ahead).batch);
-        prefetch(static_cast<const char*>(callAt(ahead).result));
+        prefetch(static_cast<const std::array<char, kResultBytesAhead>*>(callAt(ahead).result));
       }
       const Call& call = callAt(number);
       noteReply(number, header);

@@ -85,7 +85,7 @@ class Channel {
 
   // The request's body is appended to `messages_` in between.
   size_t begin(Op op);
-  uint64_t submit(size_t start, Op op, Call call);
+  uint64_t submit(size_t start, Op op, Batch& batch, Batch::Reader reader, void* result);
   void forget(uint64_t number);
   Call& callAt(uint64_t number) { return calls_[number & (calls_.size() - 1)]; }
   size_t unsent() const { return due_again_.size() + (end_ - next_to_send_); }
@@ -145,7 +145,7 @@ template <typename Request>
 void Batch::send(Channel& channel, const Request& request, Reader reader, void* result) {
   const size_t start = channel.begin(Request::kOp);
   Encoder(channel.messages_).put(request);
-  sent_.push_back({&channel, channel.submit(start, Request::kOp, {this, reader, result})});
+  sent_.emplace_back(&channel, channel.submit(start, Request::kOp, *this, reader, result));
   ++waiting_;
 }
 
