@@ -26,7 +26,7 @@ written. The [manual](../docs/README.md) tells how they stand today, and [some w
 - **Logs and lists:** [lustre logs](lustre-logs.md), [what lustre logs](what-lustre-logs.md), [counting open files](counting-open-files.md), [fanotify](fanotify.md), [catch up requests](catch-up-requests.md), [rolling rescan and lists](rolling-rescan-and-lists.md), [a late rolling rescan](a-late-rolling-rescan.md), [the rolling rescan as a sweep](rolling-rescan-as-a-sweep.md), [a night reads the catalog once](a-night-reads-the-catalog-once.md), [new bytes under a name that was left](new-bytes-under-a-name-that-was-left.md), [judging what is held back](judging-what-is-held-back.md)
 - **Short nights:** [closing](closing.md), [closing waits for no call](closing-waits-for-no-call.md), [silent servers](silent-servers.md), [rescans of several nights](rescans-of-several-nights.md), [partial without errors](partial-without-errors.md), [waiting at the start](waiting-at-the-start.md)
 - **Projects:** [a row for each project](a-row-for-each-project.md), [the sums at any size](sums-at-any-size.md), [turns and pins](turns.md), [every snapshot counts](every-snapshot-counts.md), [~lost](lost.md), [new rules without a rescan](new-rules-without-a-rescan.md), [mass changes](mass-changes.md)
-- **Sources:** [source parts](source-parts.md), [what times prove](what-times-prove.md), [runs of entries](runs-of-entries.md), [a heap on huge pages](heap-on-huge-pages.md), [cache misses](cache-misses.md), [posix identity](posix-identity.md), [ids that do not last](ids-that-do-not-last.md), [reading from simfs](reading-from-simfs.md), [proof of a view](proof-of-a-view.md), [the earliest time that can be proved](the-earliest-time-that-can-be-proved.md), [holes need a witness](holes-need-a-witness.md), [mounts over what was saved](mounts-over-what-was-saved.md), [not known is not equal](not-known-is-not-equal.md)
+- **Sources:** [source parts](source-parts.md), [what times prove](what-times-prove.md), [runs of entries](runs-of-entries.md), [a heap on huge pages](heap-on-huge-pages.md), [cache misses](cache-misses.md), [the CPU that a file takes](cpu-of-a-file.md), [posix identity](posix-identity.md), [ids that do not last](ids-that-do-not-last.md), [reading from simfs](reading-from-simfs.md), [proof of a view](proof-of-a-view.md), [the earliest time that can be proved](the-earliest-time-that-can-be-proved.md), [holes need a witness](holes-need-a-witness.md), [mounts over what was saved](mounts-over-what-was-saved.md), [not known is not equal](not-known-is-not-equal.md)
 - **Stores and the format:** [format 2](format-2.md), [path of a byte](path-of-a-byte.md), [large files](large-files.md), [parts side by side](parts-side-by-side.md), [scrypt side by side](scrypt-side-by-side.md), [tape](tape.md), [compression](compression.md), [no deduplication](no-deduplication.md), [content hash](content-hash.md), [directory store](directory-store.md), [directory ledger](directory-ledger.md), [ledger not in s3](ledger-not-in-s3.md), [the store chooses a manifest](the-store-chooses-a-manifest.md), [http client](http-client.md), [absence is an answer](absence-is-an-answer.md), [short listings](short-listings.md), [lost store member](lost-store-member.md), [sparing a slow store](sparing-a-slow-store.md), [init without conditional writes](init-without-conditional-writes.md), [a command says what it expects](a-command-says-what-it-expects.md), [kinds of stored object](kinds-of-stored-object.md), [late requests](late-requests.md)
 - **Restoring:** [restore order](restore-order.md), [veiled trees](veiled-trees.md), [restore rules](restore-rules.md), [restore verdicts](restore-verdicts.md), [restore in order](restore-in-order.md), [restore on lustre](restore-on-lustre.md), [restore among live files](restore-among-live-files.md), [late walkers](late-walkers.md), [overwrite covers originals](overwrite-covers-originals.md), [what a resumed restore trusts](what-a-resumed-restore-trusts.md), [the record leaves last](the-record-leaves-last.md), [the census](the-census.md), [removing extras](removing-extras.md), [veil on parallel filesystems](veil-on-parallel-filesystems.md), [huge directories in a restore](huge-directories-in-a-restore.md)
 - **Browsing and commands:** [browsing](browsing.md), [dump and mount](dump-and-mount.md), [reading large files back](reading-large-files-back.md), [shared mount access](shared-mount-access.md), [a shared mount asks the newest](a-shared-mount-asks-the-newest.md), [answers about directories and sources](answers-about-directories-and-sources.md), [patterns without effect](patterns-without-effect.md), [predicting the stored size](forecast.md), [the start of a night](the-start-of-a-night.md), [counting space](counting-space.md), [one morning command](one-morning-command.md), [a month by the manual](a-month-by-the-manual.md), [features taken out](features-taken-out.md)
