@@ -49,3 +49,14 @@ hands back memory that is still in the cache, and has no headers or neighbours t
 ## The night
 
 With idle servers, a night that checks a million objects and stores 50,000 took 21,083 samples in 0.6.0, 16,365 before these changes, and 14,562 after. So the work for each object has not grown.
+
+The doubling shows only where the servers are the limit. The same night with 16 walkers, and 16 servers that take one request at a time, for 250 µs:
+
+| CPU seconds, one run each | All | In the kernel | Of that, sending | The night took |
+|---|---|---|---|---|
+| 0.6.0 | 16.6 | 5.3 | 1.7 | 16.2 s |
+| Now | 33.2 | 18.0 | 8.8 | 18.1 s |
+| Now, with `--greedy` | 23.3 | 11.1 | 4.5 | 15.7 s |
+
+So it is the price of [a short queue](a-short-queue.md). A window goes out in pieces of an eighth, and a small window makes small packets, each with a send and a wake-up.
+Larger packets would be a longer queue before the servers' other users. Such a night waits for the servers and not for the CPU, so nothing was changed.
