@@ -10,3 +10,5 @@ Before the probes, a symlink is left among the temporary files. If no record fol
 **Cost.** Three more requests, and under load up to three probes on each server.
 
 **Test.** `test_a_server_that_is_away_does_not_put_off_the_beginning`. Both cases failed before.
+
+**A test that forgot this.** `test_new_work_is_kept_on_a_server_whose_clock_is_behind` damaged its files just before the restore, and failed when all three probes lagged. It now damages them with the servers' clocks two minutes back. So it can also require them to be mended below another mount.

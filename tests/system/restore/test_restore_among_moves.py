@@ -205,12 +205,18 @@ def test_it_also_knows_that_where_ids_do_not_last(repo, home, owned, resumed):
 def test_new_work_is_kept_on_a_server_whose_clock_is_behind(repo, owned, simfs_up, tmp_path, behind, through):
     cluster = simfs_up("--preset", "empty", "--mds", 2, "--oss", 2, "--clock-skew", 0)
     servers = {"oss": ["oss0", "oss1"], "mds1": ["mds1"], "all": []}[behind]
-    simfs("set", cluster, *(f"--server={server}" for server in servers), "--clock-skew", -600)
+
+    def set_clocks(ahead):
+        simfs("set", cluster, "--clock-skew", ahead)
+        simfs("set", cluster, *(f"--server={server}" for server in servers), "--clock-skew", ahead - 600)
+    # A restore that waits for a clock's answer takes the writes of as long before it for new, so the damage is older.
+    set_clocks(-120)
     mount = owned(lambda _: SimfsMount(tmp_path / "out/home", cluster)).path
     paths = [f"user{number}/thesis" for number in range(12)]
     # The cap holds the restore at the one that is missing, even if it keeps all others as too young.
     repo.backup(tree(tmp_path / "source/home", SAVED, *paths, "user0/missing").parent, *ONE)
     tree(mount, b"damaged", *paths)
+    set_clocks(0)
     where = {"url": ("latest:home", cluster), "mount": ("latest:home", mount), "above": ("latest", mount.parent)}
     command = ("restore", *where[through], *OVER, "--no-layouts")
     interrupt(start_until(repo, "files", *command))
@@ -218,5 +224,4 @@ def test_new_work_is_kept_on_a_server_whose_clock_is_behind(repo, owned, simfs_u
         (mount / path).chmod(0o600) if behind == "mds1" else write(mount / path, b"new work")
     repo(*command, *GO_ON, code=3)
     assert not [path for path in paths[2:] if (mount / path).read_bytes() == SAVED]
-    # The lag of a mount below the target is known only to a second or two.
-    assert through == "above" or all((mount / path).read_bytes() == SAVED for path in paths[:2])
+    assert all((mount / path).read_bytes() == SAVED for path in paths[:2])
