@@ -313,6 +313,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A restore never ended](restores/a-restore-in-its-own-way.md)
 - [A restore in order could be done only once](restores/a-restore-in-order-repeated.md)
 - [A restore filled a mount point from beneath, and machines that may do less took work](restores/a-restore-loses-a-mount.md)
+- [A restore never ended if its target was mounted anew between two stages](restores/mounted-anew-between-stages.md)
 - [A restore opened private homes and files](restores/a-restore-opened-private-homes.md)
 - [A snapshot of a narrower root was put over the wider one](restores/a-restore-over-a-wider-root.md)
 - [A stopped restore ended with a mix of two days](restores/a-restore-overtaken-by-another.md)

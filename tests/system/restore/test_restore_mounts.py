@@ -26,9 +26,8 @@ def snapshot(repo, tmp_path):
     return repo.backup(tmp_path / "tree", *ONE)["snapshot"]
 
 
-def hold_among_files(repo, *words, **options):
-    return HeldRun(repo, "restore", *words, *ONE, "--max-ops", 50, "--checkpoint-interval", 0.2, phase="files",
-                   **options)
+def hold(repo, *words, phase="files", **options):
+    return HeldRun(repo, "restore", *words, *ONE, "--max-ops", 50, "--checkpoint-interval", 0.2, phase=phase, **options)
 
 
 def bind(owned, point):
@@ -42,7 +41,7 @@ def bind(owned, point):
 def test_a_restore_waits_for_a_lower_mount_that_its_own_machine_has_lost(repo, snapshot, owned, tmp_path):
     point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
     kept = bind(owned, point)
-    held = hold_among_files(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
+    held = hold(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
     run("umount", "--lazy", point)
     repo("limit", *place, "--max-ops", 0)
     held.go_on()
@@ -61,7 +60,7 @@ def test_a_restore_waits_for_a_lower_mount_that_its_own_machine_has_lost(repo, s
 def test_a_mount_that_gets_nothing_may_go(repo, snapshot, owned, tmp_path, name):
     point, place = tmp_path / "out" / name, ("--scratch", tmp_path / "scratch")
     bind(owned, point)
-    restore = hold_among_files(repo, snapshot, tmp_path / "out", *place, "--path", "b")
+    restore = hold(repo, snapshot, tmp_path / "out", *place, "--path", "b")
     run("umount", "--lazy", point)
     repo("limit", *place, "--max-ops", 0)
     assert restore.finish().summary["files"] == FILES
@@ -82,14 +81,14 @@ def test_the_same_restore_on_another_disk_leaves_this_one_its_hold(repo, snapsho
     (tmp_path / "local").mkdir()
     words = (snapshot, tmp_path / "local/out", "--scratch", tmp_path / "local/scratch")
     own_disk = machine(f"mount -t tmpfs -o mode=755 none {tmp_path / 'local'}")
-    hold_among_files(repo, *words, prefix=own_disk)
+    hold(repo, *words, prefix=own_disk)
     repo.start("restore", *words, *ONE, prefix=own_disk).wait()
     assert "held" in repo("forget", snapshot, code=1).stderr
 
 
 def test_a_restore_that_another_machine_finishes_leaves_no_hold(repo, snapshot, tmp_path):
     words = (snapshot, tmp_path / "out")
-    hold_among_files(repo, *words).kill()
+    hold(repo, *words).kill()
     repo.start("restore", *words, *ONE, "--scratch", tmp_path / "other", prefix=machine("hostname other")).wait()
     assert list(repo.path.rglob("*.held")) == []
 
@@ -107,7 +106,7 @@ def test_a_resumed_restore_to_lustre_keeps_what_was_written_meanwhile(repo, owne
     repo.backup(tmp_path / "tree", *ONE)
     out = owned(Mock, repo).path / "out"
     words = ("latest", out, "--no-layouts")
-    hold_among_files(repo, *words).kill()
+    hold(repo, *words).kill()
     file = write(out / directory / "0", b"a day of new work")
     assert repo("restore", *words, *ONE, "--max-ops", 0, "--json", code=3).summary["kept"] == 1
     assert file.read_text() == "a day of new work"
@@ -185,7 +184,7 @@ def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owne
     point, place = tmp_path / "out/a/projects", ("--scratch", tmp_path / "scratch")
     kept = bind(owned, point)
     try:
-        restore = hold_among_files(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
+        restore = hold(repo, snapshot, tmp_path / "out", *place, "--overwrite", "always")
         run("umount", "--lazy", point)
         run("mount", "--bind", kept, point)
         repo("limit", *place, "--max-ops", 0)
@@ -196,13 +195,15 @@ def test_a_mount_that_was_away_between_two_looks_is_noticed(repo, snapshot, owne
     assert len(os.listdir(kept)) == FILES
 
 
-def test_a_restore_in_order_finds_its_paths_in_a_target_that_was_mounted_anew(repo, snapshot, owned, tmp_path):
+@pytest.mark.parametrize("phase", ["planning", "files"])
+def test_a_restore_in_order_finds_its_paths_in_a_target_that_was_mounted_anew(repo, snapshot, owned, tmp_path, phase):
+    """The one checkpoint of "planning" ends its stage, so the walker that notices has nothing more to report."""
     out, place = tmp_path / "out", ("--scratch", tmp_path / "scratch")
     kept = {point: bind(owned, point) for point in (out, out / "a")}
     (tmp_path / "order").write_text("a/projects")
     try:
-        restore = hold_among_files(repo, snapshot, out, *place, "--overwrite", "always", "--in-order",
-                                   tmp_path / "order")
+        restore = hold(repo, snapshot, out, *place, "--overwrite", "always", "--in-order", tmp_path / "order",
+                       phase=phase)
         run("umount", "--lazy", out)
         for point, disk in kept.items():
             run("mount", "--bind", disk, point)
