@@ -31,6 +31,9 @@ No function has more than 5%. The hottest instructions all wait for memory: 3,07
 
 simfs's servers and the tests get the same `operator new`, so a benchmark whose servers share Sheaf's cores gains somewhat more than Sheaf does.
 
+**Tests.** `SmallObjects.WhatOtherThreadsFree...` fails without the lists, and `ShortRepeatsInSmallBlocksAreFound` without the shorter matches. A planted mistake, one object too many in a slab,
+crashes the tests of `SmallObjects`. The simulator runs on the same operators.
+
 **A wrong conclusion.** [Earlier trials](cache-misses.md) found no allocator faster than glibc's, and took that to mean that none could be. tcmalloc gains 5%, and mimalloc nothing. A list that is last in, first out
 hands back memory that is still in the cache, and has no headers or neighbours to look at.
 
@@ -60,3 +63,11 @@ The doubling shows only where the servers are the limit. The same night with 16 
 
 So it is the price of [a short queue](a-short-queue.md). A window goes out in pieces of an eighth, and a small window makes small packets, each with a send and a wake-up.
 Larger packets would be a longer queue before the servers' other users. Such a night waits for the servers and not for the CPU, so nothing was changed.
+
+## What stands in the way
+
+With these changes, and with merges beside the walk, the benchmark's full run takes 293 CPU seconds on the crowded machine, or 23 µs a file. zstd has 19% of that, since a row is compressed once for each merge that it passes.
+Copying has 7%, and switching between cold fibers 4%. Nothing else has 2%, and each further trial above gained under 1%. A large gain needs fewer merges of a row, or less state for each capture in flight.
+
+A local backup of 100,000 real files on tmpfs, with 32 walkers, took 1.16 times the samples of commit 184e464. Most of the difference is the hashing of files over 4 MiB, which each walker repeats before it reads a chunk
+of one, and the zeroing of huge pages. Only tmpfs and images are hashed so.
