@@ -44,13 +44,12 @@ std::optional<double> DelayGauge::read() {
   read_at_ = now();
   const Sums fresh = std::exchange(fresh_, {});
   latest_ = fresh.mean();
-  if (++readings_ == 1) usual_ = lasting_ = quickest_ = least_ = base_ = latest_;
+  if (++readings_ == 1) usual_ = lasting_ = least_ = base_ = latest_;
   jitter_ += (fresh.deviation() - jitter_) / std::min(readings_, kNoiseReadings);
   const double stray = std::min(std::abs(std::log(latest_ / usual_)), 1.0);
   spread_ += (stray - spread_) / std::clamp(readings_, kLeastNoiseReadings, kNoiseReadings);
   usual_ *= std::pow(latest_ / usual_, 1 / kUsualReadings);
   lasting_ *= std::pow(latest_ / lasting_, 1 / std::min(readings_, kLastingReadings));
-  quickest_ = std::min(quickest_ * std::exp(toSeconds(span) / 2), latest_);
   least_ = std::min(least_, latest_);
   accepted_ = std::min(accepted_, lasting_ / 2);
   if (dips_ == 0) base_ = std::min(base_, usual_);

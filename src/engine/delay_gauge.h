@@ -30,8 +30,6 @@ class DelayGauge {
   double usual() const { return usual_; }
   // The delay without the run's own queue.
   double base() const { return base_; }
-  // The quickest of the recent readings over the least of all. A queue that stands raises that, and stalls do not.
-  double standing() const { return quickest_ / least_; }
   // The slowest requests take about so many times the mean.
   double tail() const;
   // No run lets a longer delay stand, whatever its dips show.
@@ -58,7 +56,6 @@ class DelayGauge {
   double latest_ = 0;
   double usual_ = 0;    // over a few readings
   double lasting_ = 0;  // over many
-  double quickest_ = 0;  // it soon fades
   double least_ = 0;
   double accepted_ = 0;  // stands in for that, and no quick moment of a sick server lowers it
   double base_ = 0;

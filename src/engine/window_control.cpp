@@ -144,10 +144,7 @@ double WindowControl::aimOf(DelayKind kind) const {
 double WindowControl::roomOf(DelayKind kind) const {
   double most = gauge(kind).ceiling();
   if (terms_.pace != Pace::kGreedy && steers(kind)) most = std::min(most, aimOf(kind));
-  const double room = std::log(most / gauge(kind).latest());
-  const double far = placeIn(kDistances, least_.partOfWay());
-  if (terms_.pace == Pace::kGentle || far * gauge(kind).spread() < 0.3) return room;
-  return std::max(room, std::log((1 + kPartOfWay) / gauge(kind).standing()));
+  return std::log(most / gauge(kind).latest());
 }
 
 // The server has lately answered so many requests within the wait that the run may add. A smaller window would spare
