@@ -65,6 +65,7 @@ class WindowControl {
   double aimOf(DelayKind kind) const;
   double roomOf(DelayKind kind) const;
   double harmlessWindow(DelayKind kind) const;
+  double dipShare() const;
   bool isIdle() const;
   bool mayGrow() const;
   bool readGauges();
