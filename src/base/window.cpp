@@ -16,7 +16,7 @@ constexpr Duration kInUse = 250ms;
 constexpr Duration kJustHeld = 60ms;
 constexpr Duration kLeastPatience = 500ms;
 // A cycle is as long as so many dips.
-constexpr int64_t kDipsInCycle = 5;
+constexpr int64_t kDipsInCycle = 10;
 
 uint64_t wholeMicroseconds(Duration span) { return std::max<int64_t>(span / 1us, 0); }
 
@@ -34,7 +34,7 @@ int64_t nextDip(int64_t slice, int64_t dip_slices) {
 
 double WindowShare::partAt(Duration time) const {
   const int64_t slice = time / kWindowTick;
-  return dip_slices > 0 && slice >= nextDip(slice, static_cast<int64_t>(dip_slices)) ? static_cast<double>(dip_percent) / 100 : 1;
+  return dip_slices > 0 && slice >= nextDip(slice, static_cast<int64_t>(dip_slices)) ? kDipShare : 1;
 }
 
 Duration WindowShare::partLasts(Duration time) const {

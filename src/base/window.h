@@ -81,7 +81,6 @@ struct WindowShare {
   uint64_t walkers = 1;
   uint64_t rank = 0;
   uint64_t dip_slices = 0;  // with none it has no dips
-  uint64_t dip_percent = 50;
   bool reads_counters = false;
 
   // From the lead to a job, `rank` is the first of so many that the job gives out. Other walkers get `newcomers`.

@@ -19,7 +19,7 @@ constexpr std::array<Manner, 4> kManners{{{kUsualPart, 0}, {kUsualPart, kUsualFl
 constexpr double kLeastPartOfUnevenWork = 0.3;
 // Across a network requests travel in packets, which wait for each other and for the hosts on their way long before the
 // server is full. So the run may also add this part of the way, which the server's users have to go too.
-constexpr double kPartOfWay = 0;
+constexpr double kPartOfWay = 0.6;
 // The way's part of a request up to which a server is near, and from which it is far.
 constexpr std::pair kDistances{0.6, 0.9};
 // Beyond this factor over the base, a dip would not drain the queue.
@@ -44,7 +44,7 @@ constexpr Duration kPeakRateFades = 20s;
 // Behind many users a queue drains slowly. So a dip raises the base by at most this, or by half of a longer cut.
 constexpr double kMostRiseOfBase = 1.3;
 // By what part of the window's fall the rate falls in a dip that still has a queue, and in one that surely has none.
-constexpr std::pair kFallsOfRate{0.05, 0.35};
+constexpr std::pair kFallsOfRate{0.15, 0.55};
 
 constexpr double kLeastWindow = 2;
 constexpr double kLargestWindow = 1e7;
@@ -153,14 +153,6 @@ double WindowControl::harmlessWindow(DelayKind kind) const {
   return terms_.pace != Pace::kGreedy && steers(kind) ? peak_rate_ * shortWait(kind) : 0;
 }
 
-// So shallow that the window grows while the delay rises less than as this power of it.
-double WindowControl::dipShare() const {
-  constexpr double kElasticity = 0.66;
-  const DelayKind kind = steers(DelayKind::kMetadata) ? DelayKind::kMetadata : own_;
-  if (terms_.pace == Pace::kGreedy || !steers(kind)) return kDipShare;
-  return std::max(std::round(20 * std::pow(aimOf(kind) / baseOf(kind), -1 / kElasticity)) / 20, kDipShare);
-}
-
 // The run asks so little of the server that it cannot be the cause of a delay, and the window is kept for later.
 bool WindowControl::isIdle() const { return kMostUnused * in_flight_ < window_ && in_flight_ < harmlessWindow(own_); }
 
@@ -246,7 +238,7 @@ void WindowControl::endDip() {
   const int64_t next = nextDip((terms_.time - terms_.lag) / kWindowTick, dip_slices_);
   if (std::exchange(dip_, next) == next) return;
   const double rate = gauge(own_).answersInDip() / toSeconds(dip_slices_ * kWindowTick / 2);
-  const double fall = rate > 0 ? std::log(rate_ / rate) / -std::log(dipShare()) : 1;
+  const double fall = rate > 0 ? std::log(rate_ / rate) / -std::log(kDipShare) : 1;
   const double drained = placeIn(kFallsOfRate, fall);
   const double most_rise = std::max(kMostRiseOfBase, uncut_window_ / window_ / 2);
   for (DelayGauge& each : gauges_) each.endDip(drained, most_rise);
@@ -258,7 +250,7 @@ void WindowControl::fitTimes() {
   // Half of the places must come free, and then a request must make its way. Lengths are powers of two, so that
   // separate runs agree on them.
   const double delay = gauge(steers(DelayKind::kMetadata) ? DelayKind::kMetadata : own_).usual();
-  const double needed = std::max(held_for_ + 10 * delay, 1.5 * toSeconds(counters_every_));
+  const double needed = std::max(held_for_ + 2 * delay, 1.5 * toSeconds(counters_every_));
   const double length = toSeconds(dip_slices_ * kWindowTick);
   const int64_t fitting = needed > length ? 2 * dip_slices_ : needed < length / 2.5 ? dip_slices_ / 2 : dip_slices_;
   if (fitting != dip_slices_ && fitting >= kLeastDipSlices && fitting <= kMostDipSlices) {
@@ -305,7 +297,6 @@ WindowShare WindowControl::share(size_t walkers, size_t all, double weight) cons
           .ring_us = static_cast<uint64_t>(ring_ / 1us),
           .walkers = walkers,
           .dip_slices = terms_.pace == Pace::kGreedy ? 0 : static_cast<uint64_t>(dip_slices_),
-          .dip_percent = static_cast<uint64_t>(std::lround(100 * dipShare())),
           // All may start at once, but seldom do.
           .newcomers = each(static_cast<double>(std::max(walkers, all / 4)))};
 }

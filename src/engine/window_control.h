@@ -65,7 +65,6 @@ class WindowControl {
   double aimOf(DelayKind kind) const;
   double roomOf(DelayKind kind) const;
   double harmlessWindow(DelayKind kind) const;
-  double dipShare() const;
   bool isIdle() const;
   bool mayGrow() const;
   bool readGauges();
