@@ -114,7 +114,7 @@ class Handler(BaseHTTPRequestHandler):
             status, answer = response.status, self.server.rewrite_body(response.read())
             status, headers = self.server.rewrite(status, {
                 name.lower(): value for name, value in response.getheaders()
-                if name.lower().startswith(("etag", "content-range", "x-amz-"))})
+                if name.lower().startswith(("etag", "content-range", "x-amz-", "x-minio-"))})
             upstream.close()
             if (self.command, status) == ("GET", 404):
                 self.server.denied.append(self.path)

@@ -69,15 +69,16 @@ class Minio(Server):
     USER, SECRET = "sheaf-test", "sheaf-test-secret"
 
     def __init__(self, folder: Path, host: str = "127.0.0.1", tls: bool = False, prefix: Sequence[object] = (),
-                 extra: Environment | None = None) -> None:
+                 extra: Environment | None = None, drives: int = 1) -> None:
         self.address = f"{host}:{free_port()}"
         self.url = f"{'https' if tls else 'http'}://{self.address}"
         self.env = {"AWS_ACCESS_KEY_ID": self.USER, "AWS_SECRET_ACCESS_KEY": self.SECRET}
         if tls:
             self.env["AWS_CA_BUNDLE"] = str(make_certificate(folder / "certs")[0])
-        (folder / "data" / "sheaf").mkdir(parents=True)
-        command = ["minio", "server", "--quiet", "--address", self.address, "--certs-dir", folder / "certs",
-                   folder / "data"]
+        paths = [folder / "data", *(folder / f"drive{number}" / "data" for number in range(1, drives))]
+        for path in paths:
+            (path / "sheaf").mkdir(parents=True)
+        command = ["minio", "server", "--quiet", "--address", self.address, "--certs-dir", folder / "certs", *paths]
         settings = {"MINIO_ROOT_USER": self.USER, "MINIO_ROOT_PASSWORD": self.SECRET, "MINIO_UPDATE": "off",
                     "MINIO_BROWSER": "off", "MINIO_CI_CD": "on", "HOME": str(folder)}
         super().__init__(folder, command, {**settings, **(extra or {})}, prefix)

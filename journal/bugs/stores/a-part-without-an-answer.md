@@ -22,7 +22,7 @@ Sheaf sent a part again into the same upload in six ways: when a later request h
 
 **Cost.** A broken connection costs a job its work since the last checkpoint, and a copy up to 256 MiB, where it cost one part. On AWS a late part of a large bundle is waited for. Uploads that were given up take space until the next prune, or the store's own rule, drops them.
 
-**Left.** A proxy that sends a part again by itself cannot be seen: a tester lost 9 of 100 files so, under `complete`, and a test expects that failure. Reading back is no cure, since the removal can come later. What is hollow already is found by `check --read-data`, and the next night stores those files again. A part that only lacks parity reads well, so it needs MinIO's own healing.
+**Left.** A proxy that sends a part again by itself cannot be seen. [A later fix](a-balancer-sent-a-part-twice.md) finds its harm. What is hollow already is found by `check --read-data`, and the next night stores those files again. A part that only lacks parity reads well, so it needs MinIO's own healing.
 
 **Tests.** `test_unanswered_parts.py`. Its seeded test draws, for each part of a backup and a copy, a lost answer, a late arrival, a balancer's answer or a refusal, and requires that no such upload is completed. It replaces the test that required the read after the completion. The contract tests begin an upload anew when its parts are lost, as the interface has always allowed. `test_upkeep_ends_on_a_link_that_breaks_in_every_large_bundle` is for `copy` and `prune`.
 

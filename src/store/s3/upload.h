@@ -34,7 +34,9 @@ struct S3Object {
       send_part;
   // Sends it once. False if the store has dropped the upload. Throws WriteBlocked if nobody knows what came of it.
   std::function<bool(const S3Completion& completion)> complete;
-  // After either, whether another upload may take this one's place.
+  // After that: whether the object has all its parts, which begin at those offsets. If not, it counts as dropped.
+  std::function<bool(std::string_view upload_id, std::span<const uint64_t> part_offsets)> confirm;
+  // After a drop or a block, whether another upload may take this one's place.
   std::function<bool()> may_begin_again;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/s3/client.h"
+#include "store/s3/hollow_objects.h"
 #include "store/s3/late_completions.h"
 #include "store/s3/refused_writes.h"
 #include "store/s3/upload.h"
@@ -33,6 +34,8 @@ class S3Writer {
   S3Object object(const std::string& key);
   // SeaweedFS answers a second completion by freeing the parts, which are the object's bytes.
   bool completeOnce(const std::string& key, const S3Completion& completion);
+  bool confirm(const std::string& key, std::string_view upload_id, std::span<const uint64_t> part_offsets);
+  bool mayBeginAgain(const std::string& key) const;
   bool seemsToExist(const std::string& key);
   bool hasMade(const std::string& key, const S3Completion& completion);
   bool mayBeObject(const Store::OpenUpload& upload);
@@ -49,6 +52,7 @@ class S3Writer {
   Instant careful_until_;
   // The completions without a clear answer, of keys that are not a run's. A hold that it has written stays with none.
   std::map<std::string, size_t> undecided_;
+  HollowObjects hollow_{client_};
   LateCompletions late_{[this](const std::string& key) { return seemsToExist(key); }};
   RefusedWrites refusals_{[this](RefusedWrites::Witness witness) { return answers(witness); }};
 };

@@ -9,7 +9,9 @@ import re
 import pytest
 
 from event_clock import hurried
+from faulty_proxy import FaultyProxy
 from programs import Sheaf
+from servers import Minio
 from stores import test_s3_servers
 from stores.test_s3_servers import SMALL, through
 from trees import assert_identical, write
@@ -140,30 +142,54 @@ def test_upkeep_ends_on_a_link_that_breaks_in_every_large_bundle(owned, minio, p
     assert_whole(written, tree)
 
 
-class Hollow(Exception):
-    pass
-
-
 @hurried
-@pytest.mark.xfail(strict=True, raises=Hollow, reason="open bug: a balancer's own second sending cannot be seen")
-def test_a_part_that_a_balancer_has_sent_twice_costs_no_file(saved, proxy, tmp_path):
+@pytest.mark.parametrize(("command", "part"), [("backup", 1), ("backup", 2), ("backup", 3), ("copy", 2)])
+def test_a_part_that_a_balancer_has_sent_twice_costs_no_file(owned, tmp_path, command, part):
     """Sheaf gets only good answers. The proxy plays MinIO's late removal, which the first sending has set off."""
+    minio = owned(Minio, drives=4)
+    balancer = owned(FaultyProxy, minio.address, lambda *_: None)
+    balancer.rewrite = lambda status, headers: (status, {**headers, "server": "nginx"})
+    env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
+    written = owned(Sheaf, f"{through(balancer)}/repo", env)
+    written.init(tmp_path / "ledger")
     removed = []
 
     def remove_late(answer):
         if b"CompleteMultipartUploadResult" in answer and b".bundle" in answer and not removed:
-            removed.extend(tmp_path.glob("**/data/sheaf/packs/**/part.2"))
-            for part in removed:
-                part.unlink()
+            removed.extend(tmp_path.glob(f"**/data/sheaf/repo/packs/**/part.{part}"))
+            for shard in removed:
+                shard.unlink()
         return answer
 
-    proxy.rewrite_body = remove_late
+    balancer.rewrite_body = remove_late
     fill(tree := tmp_path / "tree", 0)
-    assert saved.backup(tree, *ONE_BUNDLE)["verdict"] == "complete" and removed
-    # Those files do not compress, and a check would take long to give the part up.
-    stored = sum(part.stat().st_size for part in tmp_path.glob("**/data/sheaf/packs/**/part.*"))
-    if stored < sum(file.stat().st_size for file in tree.glob("large-*")):
-        raise Hollow
+    if command == "backup":
+        assert written.backup(tree, *ONE_BUNDLE)["verdict"] == "complete"
+    else:
+        origin = owned(Sheaf, tmp_path / "origin", env)
+        origin.init()
+        origin.backup(tree, *ONE_BUNDLE)
+        origin("copy", "--to", written.location, *SMALL)
+    # A check would take long to give the part up.
+    assert removed and not any(shard.parent.exists() for shard in removed)
+    assert_whole(written, tree)
+
+
+@hurried
+@pytest.mark.parametrize("drives", [1, 4])
+def test_a_bundle_costs_one_read_for_two_parts_and_none_on_a_single_drive(owned, tmp_path, drives):
+    minio = owned(Minio, drives=drives)
+    balancer = owned(FaultyProxy, minio.address, lambda *_: None)
+    repo = owned(Sheaf, through(balancer), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo.init(tmp_path / "ledger")
+    fill(tmp_path / "tree", 0)
+    repo.backup(tmp_path / "tree", *ONE_BUNDLE)
+    parts = collections.Counter(path.partition("?")[0] for _, path, _ in balancer.requests if ".bundle?partN" in path)
+    reads = collections.Counter(path for method, path, _ in balancer.requests if method == "GET")
+    assert max(parts.values()) > 2
+    for bundle, count in parts.items():
+        # The seal may ask for its last byte.
+        assert reads[bundle] - (drives > 1) * ((count + 1) // 2) in (0, 1)
 
 
 @hurried
