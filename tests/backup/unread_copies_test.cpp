@@ -1,5 +1,7 @@
 // `forget` keeps the last copy of a file that no night can read, wherever it moves (backup/seal/blind_places.h).
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
 #include "backup/watch.h"
 #include "repository/damage.h"
@@ -20,9 +22,8 @@ class UnreadCopies : public testing::TestWithParam<Obstacle> {
       other = makeFiles(filesystem, {kRoot, "other"}, 20);
       project = makeFiles(filesystem, {kRoot, "project"}, 3);
       file = filesystem.at({project, "0"});
-      saved_ = MemoryFilesystem::contents(file, filesystem.find(file)->version, filesystem.find(file)->attributes.size);
       mount(site, ids);
-      night();
+      saveFile();
       test(site, filesystem);
       failing_.clear();
       filesystem.on_tape.clear();
@@ -46,6 +47,14 @@ class UnreadCopies : public testing::TestWithParam<Obstacle> {
     return site_->repository.snapshots().size();
   }
 
+  // A night whose copy of `file` no earlier one has.
+  void saveAnew() {
+    sleepFor(1h);
+    site_->filesystem.write(file);
+    saveFile();
+    sleepFor(1h);
+  }
+
   bool hasCopy() {
     return std::ranges::any_of(site_->repository.snapshots(), [&](const SnapshotInfo& info) {
       const auto copies = SnapshotRows(site_->repository, info).copies();
@@ -56,6 +65,12 @@ class UnreadCopies : public testing::TestWithParam<Obstacle> {
   ObjectId other, project, file;
 
  private:
+  void saveFile() {
+    const auto* object = site_->filesystem.find(file);
+    saved_ = MemoryFilesystem::contents(file, object->version, object->attributes.size);
+    night();
+  }
+
   MemorySite* site_ = nullptr;
   std::set<ObjectId> failing_;
   Contents saved_;
@@ -86,6 +101,78 @@ TEST_P(UnreadCopies, OutlastARenameOverAnotherFile) {
     filesystem.rename({project, "0"}, {project, "1"});
     for (int nights = 0; nights < 3; ++nights) EXPECT_EQ(night(), 2);
     EXPECT_TRUE(hasCopy());
+  });
+}
+
+TEST_P(UnreadCopies, OutlastARenameOverAnotherUnreadFile) {
+  for (const bool was_saved : {false, true}) {
+    afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+      const Place place{project, was_saved ? "1" : "new"};
+      const ObjectId replaced = was_saved ? filesystem.at(place) : filesystem.make(place, FileType::kRegular);
+      filesystem.write(replaced);
+      obstruct(replaced);
+      saveAnew();
+      obstruct(file);
+      filesystem.rename({project, "0"}, place);
+      for (int nights = 0; nights < 3; ++nights) EXPECT_LE(night(), 3);
+      EXPECT_TRUE(hasCopy()) << was_saved;
+    });
+  }
+}
+
+// A known issue: that looks like a write to the other file, and the removal of this one.
+TEST_P(UnreadCopies, OutlastARenameOverAnotherUnreadFileAfterAWrite) {
+  afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+    obstruct(filesystem.make({project, "new"}, FileType::kRegular));
+    saveAnew();
+    filesystem.write(file);
+    obstruct(file);
+    filesystem.rename({project, "0"}, {project, "new"});
+    night();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hasCopy()), "hasCopy");
+  });
+}
+
+TEST_P(UnreadCopies, OutlastAMoveWhileAnotherFileTakesTheName) {
+  afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+    obstruct(file);
+    filesystem.rename({project, "0"}, {project, "second"});
+    night();
+    sleepFor(1h);
+    filesystem.write(file);
+    filesystem.rename({project, "second"}, {project, "third"});
+    filesystem.make({project, "second"}, FileType::kRegular);
+    for (int nights = 0; nights < 3; ++nights) EXPECT_LE(night(), 3);
+    EXPECT_TRUE(hasCopy());
+  });
+}
+
+TEST_P(UnreadCopies, CostOneSnapshotThoughTheyKeepChanging) {
+  for (const bool was_saved : {false, true}) {
+    afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+      const ObjectId log = was_saved ? file : filesystem.make({project, "log"}, FileType::kRegular);
+      obstruct(log);
+      for (int number = 0; number < 8; ++number) {
+        sleepFor(1h);
+        filesystem.write(log);
+        filesystem.make({project, fmt::format("job-{}", number)}, FileType::kRegular);
+        EXPECT_LE(night(), 2);
+        EXPECT_LE(night(), 2);
+      }
+    });
+  }
+}
+
+TEST_P(UnreadCopies, CostFewSnapshotsThoughEachNightAnotherIsWrittenAndThenRead) {
+  afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+    for (int number = 0; number < 12; ++number) {
+      const ObjectId id = filesystem.make({project, fmt::format("job-{}", number)}, FileType::kRegular);
+      obstruct(id);
+      EXPECT_LE(night(), 3);
+      sleepFor(1h);
+      filesystem.write(id);
+      obstruct(id, false);
+    }
   });
 }
 

@@ -17,6 +17,6 @@
 
 **Cost.** Where ids go by path, a file that stays unread keeps one snapshot, and one more for each rename. After 30 days `forget` asks. Sources whose ids last pay nothing until a catalog is lost.
 
-**Left.** By path, a file that is renamed over a name which was already unread looks like no change, and a test expects that failure. To doubt each change of an unread name would keep every snapshot for one busy file. A file that keeps changing can also lose its claim at a second rename, if unread files of its owner are deleted each night. A tester also found that it loses its claim if it changes, or moves into a closed directory, while a readable file takes its old name. That looks like the old file, read at last. To pass the doubt on each time would keep a snapshot for ever where some file is busy each night, so that too has only a test that expects it. Older releases pass over the doubt about a lost history, as they did without it.
+**Left then,** and [mended in part since](an-unread-name-that-changed-hands.md). By path, a file that is renamed over a name which was already unread looks like no change, and a test expects that failure. To doubt each change of an unread name would keep every snapshot for one busy file. A file that keeps changing can also lose its claim at a second rename, if unread files of its owner are deleted each night. A tester also found that it loses its claim if it changes, or moves into a closed directory, while a readable file takes its old name. That looks like the old file, read at last. To pass the doubt on each time would keep a snapshot for ever where some file is busy each night, so that too has only a test that expects it. Older releases pass over the doubt about a lost history, as they did without it.
 
 **Tests.** `unread_copies_test.cpp`, for errors, tape and leases, with the counts of snapshots that stay; `test_a_directory_that_a_marker_leaves_out_is_no_blind_place`.

@@ -242,10 +242,7 @@ def test_a_directory_that_a_marker_leaves_out_is_no_blind_place(site):
     assert site.forget() == []
 
 
-WAS_UNREAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="open bug: that name was unread before")
-
-
-@pytest.mark.parametrize("name", ["free", "saved", pytest.param("unread", marks=WAS_UNREAD)])
+@pytest.mark.parametrize("name", ["free", "saved", "unread"])
 def test_where_ids_go_by_path_an_unreadable_file_that_takes_another_name_keeps_a_copy(owned, repo, tmp_path, name):
     site = Site(repo, owned(Remote, tmp_path / "disk", has_ctime=True).path)
     write(site.tree / "project/saved", b"another")
@@ -258,13 +255,8 @@ def test_where_ids_go_by_path_an_unreadable_file_that_takes_another_name_keeps_a
     assert site.forget() == [before]
 
 
-class NoCopy(Exception):
-    pass
-
-
 @pytest.mark.parametrize("way", ["changed", "hidden"])
-@pytest.mark.parametrize("is_reused", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=NoCopy, reason="open bug: the new file passes for the old one, read at last"))])
+@pytest.mark.parametrize("is_reused", [False, True])
 def test_where_ids_go_by_path_an_unread_file_that_moves_again_keeps_a_copy(owned, repo, tmp_path, way, is_reused):
     site = Site(repo, owned(Remote, tmp_path / "disk", has_ctime=True).path)
     before = site.night(code=0)
@@ -282,5 +274,4 @@ def test_where_ids_go_by_path_an_unread_file_that_moves_again_keeps_a_copy(owned
     if is_reused:
         write(site.tree / "project/second", b"another")
     site.night()
-    if before not in site.forget():
-        raise NoCopy
+    assert before in site.forget()
