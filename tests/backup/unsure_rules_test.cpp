@@ -1,7 +1,5 @@
 // A directory in which a run has saved what the rules leave out is listed, and the next run mends it.
 
-#include <gtest/gtest-spi.h>
-
 #include "backup/lister.h"
 #include "backup/night.h"
 #include "exclude/exclude.h"
@@ -92,10 +90,9 @@ TEST(UnsureRules, ATagThatFailedOnceIsReportedAndCountsOnTheNextNightFromAList) 
   });
 }
 
-// A known issue. The rules let the file in where it is, but not at the path that the first snapshot has for it.
+// The rules let the file in where it is, but not at the path that the first snapshot has for it.
 TEST(UnsureRules, AShortNightKeepsTheCopyOfAFileThatHasMovedOutOfARulesReach) {
-  bool was_dropped = false;
-  for (uint64_t calls = 0; calls < 12; ++calls) {
+  for (uint64_t calls = 0; calls < 48; ++calls) {
     onSite(1, {.logged = false, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       site.parameters.excludes = {"/*/a"};
       const ObjectId deep = makeFiles(filesystem, {kRoot, "d"}, 0);
@@ -111,13 +108,14 @@ TEST(UnsureRules, AShortNightKeepsTheCopyOfAFileThatHasMovedOutOfARulesReach) {
       });
       ASSERT_THAT(unexcluded(site, first), ElementsAre(moved));
       ASSERT_TRUE(has_copy(first));
-      sleepFor(23h);
-      const SnapshotInfo second = Night(site, {.begin = calls}).run([] { sleepFor(1s); });
-      was_dropped |= !has_copy(second);
+      for (int night = 0; night < 3; ++night) {
+        sleepFor(23h);
+        const Night::Plan plan{.begin = night == 0 ? calls / 4 : calls % 4 * night};
+        EXPECT_TRUE(has_copy(Night(site, plan).run([] { sleepFor(1s); }))) << calls << " " << night;
+      }
       EXPECT_TRUE(has_copy(site.backUp().info));
     });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_dropped), "was_dropped");
 }
 
 }  // namespace

@@ -27,6 +27,11 @@ struct LostChunks {
   KeyRange range;
 };
 
+struct Keeping {
+  ContentsCheck is_stored;
+  Bytes rules;  // tonight's, as describeRules() has them
+};
+
 Partitioning overAll(bool carried, size_t width) {
   return {carried ? BackupTask::kCarryLost : BackupTask::kKeepDropped, 8192, kIdBytes, shareOf(width, 8)};
 }
@@ -81,10 +86,10 @@ bool mayBeAnother(Walk& walk, ObjectId id, const ObjectRecord& was, const Object
 // One task's part of `~lost`. Several may write the rows of a directory, and all write the same.
 class LostWriter {
  public:
-  LostWriter(Walk& walk, const ContentsCheck& is_stored, bool carried, Step& step)
+  LostWriter(Walk& walk, const Keeping& keeping, bool carried, Step& step)
       : from(originOf(walk, carried)),
         walk_(walk),
-        is_stored_(is_stored),
+        keeping_(keeping),
         carried_(carried),
         step_(step),
         originals_(walk.cache, carried ? tableOf(walk.baseSnapshot().tables, kLostOriginalsTable) : Table{}),
@@ -97,7 +102,8 @@ class LostWriter {
       return;
     // What is met and gets no contents, as behind a guard, has its only copy here. So may what was replaced.
     const bool keeps_id = has_ids_ && !walk_.catalog.record(id);
-    if ((keeps_id && isDeleted(id, type)) || !is_stored_(from.objects, id, step_)) return step_.count(kGivenUpCounter);
+    if ((keeps_id && isDeleted(id, type)) || !keeping_.is_stored(from.objects, id, step_))
+      return step_.count(kGivenUpCounter);
     // It would fail every check and copy for a month. But it may be mended, so the snapshot before stays.
     if (walk_.isDamaged(id)) return step_.count(kLetGoCounter);
     const NameRow row{keeps_id ? id : newStandIn(walk_, idKey(id).append(kLostName)), type};
@@ -181,9 +187,11 @@ class LostWriter {
     return way.present ? walk_.catalog.name({way.present, name}) : std::nullopt;
   }
 
-  // By tonight's rules. Only a stub tells of a cache tag.
+  // By tonight's rules, if those are new. What the last night kept in spite of them may lie at another path
+  // (walk/unsure_rules.h). Only a stub tells of a cache tag.
   bool letsIn(const Way& way, const Place& place, const NameRow& row) {
-    if (!way.is_let_in || walk_.filter.match({{place.parent}, {}, way.rules}, place.name, row.type, row.id))
+    if (!way.is_let_in) return false;
+    if (has_new_rules_ && walk_.filter.match({{place.parent}, {}, way.rules}, place.name, row.type, row.id))
       return false;
     if (!walk_.filter.excludesCaches()) return true;
     const std::optional<NameRow> holder = atSamePath(way, place.name);
@@ -284,9 +292,10 @@ class LostWriter {
   }
 
   Walk& walk_;
-  const ContentsCheck& is_stored_;
+  const Keeping& keeping_;
   const bool carried_;
   const bool has_ids_ = walk_.state.base.has_value();  // those of `from` mean the same tonight
+  const bool has_new_rules_ = walk_.handover().rules != keeping_.rules;
   Step& step_;
   TableReader originals_;  // of `from`
   TableReader notes_;      // likewise
@@ -297,8 +306,8 @@ void keepAll(LostWriter& writer, const std::vector<ObjectId>& ids) {
   parallelFor(ids.size(), kAtOnce, [&](size_t i) { writer.keep(ids[i]); });
 }
 
-void keepDropped(Walk& walk, const ContentsCheck& is_stored, const KeyRange& range, Step& step) {
-  LostWriter writer(walk, is_stored, /*carried=*/false, step);
+void keepDropped(Walk& walk, const Keeping& keeping, const KeyRange& range, Step& step) {
+  LostWriter writer(walk, keeping, /*carried=*/false, step);
   const auto is_replaced = [&](ObjectId id, ByteView was, ByteView now) {
     return mayBeAnother(walk, id, decodeRecord(was), decodeRecord(now));
   };
@@ -306,8 +315,8 @@ void keepDropped(Walk& walk, const ContentsCheck& is_stored, const KeyRange& ran
                                  allIdsLast(walk.baseSnapshot()) ? IsReplaced() : is_replaced));
 }
 
-void keepFromAll(Walk& walk, const ContentsCheck& is_stored, bool carried, const KeyRange& range, Step& step) {
-  LostWriter writer(walk, is_stored, carried, step);
+void keepFromAll(Walk& walk, const Keeping& keeping, bool carried, const KeyRange& range, Step& step) {
+  LostWriter writer(walk, keeping, carried, step);
   if (spawnPartitions(writer.from.objects, range, overAll(carried, walk.source.info().width), step)) return;
   std::vector<ObjectId> ids;
   for (Cursor rows = writer.from.objects.scan(range); rows.row(); rows.next()) {
@@ -379,14 +388,15 @@ void mergeLost(Planner& run) {
   }
 }
 
-void addLostTasks(TaskKinds& kinds, Walk& walk, const ContentsCheck& is_stored) {
-  kinds.add(BackupTask::kKeepDropped, [&walk, is_stored](const Task& task, Step& step) {
+void addLostTasks(TaskKinds& kinds, Walk& walk, const BackupParameters& parameters, const ContentsCheck& is_stored) {
+  const Keeping keeping{is_stored, describeRules(parameters)};
+  kinds.add(BackupTask::kKeepDropped, [&walk, keeping](const Task& task, Step& step) {
     const auto range = decode<KeyRange>(task.state);
-    walk.state.base ? keepDropped(walk, is_stored, range, step)
-                    : keepFromAll(walk, is_stored, /*carried=*/false, range, step);
+    walk.state.base ? keepDropped(walk, keeping, range, step)
+                    : keepFromAll(walk, keeping, /*carried=*/false, range, step);
   });
-  kinds.add(BackupTask::kCarryLost, [&walk, is_stored](const Task& task, Step& step) {
-    keepFromAll(walk, is_stored, /*carried=*/true, decode<KeyRange>(task.state), step);
+  kinds.add(BackupTask::kCarryLost, [&walk, keeping](const Task& task, Step& step) {
+    keepFromAll(walk, keeping, /*carried=*/true, decode<KeyRange>(task.state), step);
   });
   kinds.add(BackupTask::kLostChunks, walk, runChunks);
 }

@@ -33,6 +33,6 @@ void mergeLost(Planner& run);
 
 // Whether the store still has the contents of that file of a table.
 using ContentsCheck = std::function<bool(TableReader& objects, ObjectId, Step&)>;
-void addLostTasks(TaskKinds& kinds, Walk& walk, const ContentsCheck& is_stored);
+void addLostTasks(TaskKinds& kinds, Walk& walk, const BackupParameters& parameters, const ContentsCheck& is_stored);
 
 }  // namespace sheaf

@@ -75,17 +75,18 @@ void planKeepingLost(Planner& run) {
 // The next night takes this one's word for the packs of `~lost` too, and a file that is met again uses them.
 void addKeepingLostTasks(TaskKinds& kinds, BackupContext& context, const Stage& stage, Walk& walk) {
   const bool has_gone = counter(stage.counters, kGoneObjectsCounter) > 0;
-  addLostTasks(kinds, walk, [&context, &walk, has_gone](TableReader& objects, ObjectId id, Step& step) {
-    if (walk.state.base && !has_gone && !baseListsNoObjects(context, walk.state)) return true;
-    bool is_stored = true;
-    forEachContent(objects, prefixRange(idKey(id)), [&](ByteView, const ContentRef& content, bool unfinished) {
-      if (unfinished) return true;
-      const std::optional<PackHolder> holder = walk.storedContents().holderOf(content);
-      if (holder) noteNeeded(step, *holder);
-      return is_stored = holder.has_value();
-    });
-    return is_stored;
-  });
+  addLostTasks(
+      kinds, walk, context.parameters, [&context, &walk, has_gone](TableReader& objects, ObjectId id, Step& step) {
+        if (walk.state.base && !has_gone && !baseListsNoObjects(context, walk.state)) return true;
+        bool is_stored = true;
+        forEachContent(objects, prefixRange(idKey(id)), [&](ByteView, const ContentRef& content, bool unfinished) {
+          if (unfinished) return true;
+          const std::optional<PackHolder> holder = walk.storedContents().holderOf(content);
+          if (holder) noteNeeded(step, *holder);
+          return is_stored = holder.has_value();
+        });
+        return is_stored;
+      });
 }
 
 }  // namespace sheaf
