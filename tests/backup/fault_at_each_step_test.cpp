@@ -103,38 +103,52 @@ TEST(FaultAtEachStep, ASnapshotIsNotCompleteOverDamageThatWasReportedBeforeItsLa
   }
 }
 
-// A run that is stopped at a row, and resumed by another process after a fault.
+enum class Pause : uint8_t { kResumed, kFrozen, kWindingDown, kAborted };
+
+// A run that is stopped at a row, and goes on after a fault. Unless it was only frozen, that is in another process.
 class ResumedRun : public ForwardingProgram {
  public:
-  ResumedRun(MemorySite& site, std::string_view row, std::function<void(const std::string& run)> fault)
-      : site_(site), row_(row), fault_(std::move(fault)) {}
+  ResumedRun(MemorySite& site, std::string_view row, Pause pause, std::function<void(const std::string& run)> fault)
+      : site_(site), row_(row), pause_(pause), fault_(std::move(fault)) {}
 
   void advance(Stage& stage) override {
     const StageCursor cursor = stage.state.empty() ? StageCursor{} : decode<BackupState>(stage.state).cursor;
-    if (!resumed && cursor.row == row_ && cursor.planned) {
+    if (cursor.row == row_ && cursor.planned && !std::exchange(has_paused, true)) {
       fault_(services->run);
-      resumed = makeBackup(site_.repository, *source_, site_.parameters, *services);
-      backup = resumed.get();
+      goOn(stage);
     }
     audits += cursor.row == "seal/audit" && cursor.planned ? 1 : 0;
     backup->advance(stage);
   }
 
  private:
+  void goOn(Stage& stage) {
+    if (pause_ == Pause::kFrozen) return sleepFor(5h);
+    if (pause_ == Pause::kWindingDown) stage.counters["closing"] = 1;
+    BackupParameters parameters = site_.parameters;
+    parameters.without_source = pause_ == Pause::kAborted;
+    resumed_ = parameters.without_source ? openBackup(site_.repository, encode(parameters), *services)
+                                         : makeBackup(site_.repository, *source_, parameters, *services);
+    backup = resumed_.get();
+  }
+
   MemorySite& site_;
   std::string_view row_;
+  Pause pause_;
   std::function<void(const std::string& run)> fault_;
   std::unique_ptr<Source> source_ = makeMemorySource(site_.filesystem);
+  std::unique_ptr<Program> resumed_;
 
  public:
-  std::unique_ptr<Program> resumed;
+  bool has_paused = false;
   int audits = 0;
 };
 
 enum class Meanwhile : uint8_t { kNothing, kOlderPacksGo, kOwnPacksGo, kDamageIsReported };
 
-void resumeAt(const char* row, Meanwhile meanwhile, bool has_base) {
-  SCOPED_TRACE(testing::Message() << row << ", fault " << int(meanwhile) << ", base " << has_base);
+void resumeAt(const char* row, Pause pause, Meanwhile meanwhile, bool has_base) {
+  SCOPED_TRACE(testing::Message() << row << ", pause " << int(pause) << ", fault " << int(meanwhile) << ", base "
+                                  << has_base);
   onSite(1, {.large_share = 0.5}, [&](MemorySite& site, MemoryFilesystem& fs) {
     change(fs, kGrowingMix, 30);
     std::optional<ObjectId> still = fs.make({kRoot, "still"}, FileType::kRegular);
@@ -142,7 +156,7 @@ void resumeAt(const char* row, Meanwhile meanwhile, bool has_base) {
     for (const auto& [name, id] : fs.find(makeFiles(fs, {kRoot, "new"}, 20))->children) fs.write(id);
     const Oracle oracle(fs, site.parameters.excludes);
     site.parameters.started = wallClock();
-    ResumedRun run(site, row, [&](const std::string& own) {
+    ResumedRun run(site, row, pause, [&](const std::string& own) {
       if (meanwhile == Meanwhile::kDamageIsReported) {
         reportDamage(site.repository, site.parameters.name, [&] { return std::exchange(still, std::nullopt); });
       } else if (meanwhile != Meanwhile::kNothing) {
@@ -152,7 +166,22 @@ void resumeAt(const char* row, Meanwhile meanwhile, bool has_base) {
       }
     });
     const SnapshotInfo info = run.run(site);
-    EXPECT_TRUE(run.resumed);
+    EXPECT_TRUE(run.has_paused);
+    // Such a run cannot read the files again. It says so, and the next one does.
+    const bool can_read = pause == Pause::kResumed || pause == Pause::kFrozen;
+    if (!can_read && meanwhile != Meanwhile::kNothing) {
+      EXPECT_NE(info.verdict, Verdict::kComplete);
+      SegmentCache cache(*site.store, site.repository.sealer());
+      TableReader notes(cache, tableOf(site.repository.load(info).tables, kNotesTable));
+      uint64_t errors = 0;
+      for (Cursor rows = notes.scan({}); rows.row(); rows.next())
+        errors += lackOf(decode<Note>(rows.row()->value)).is_error ? 1 : 0;
+      EXPECT_EQ(info.errors, errors);
+      const SnapshotInfo next = site.backUp().info;
+      EXPECT_EQ(next.verdict, Verdict::kComplete);
+      EXPECT_EQ(oracle.check(site.repository, next), "");
+      return;
+    }
     EXPECT_EQ(run.audits > 1, meanwhile != Meanwhile::kNothing);
     // The damage is either an error of the snapshot, or mended.
     if (meanwhile == Meanwhile::kDamageIsReported && info.verdict == Verdict::kPartial) return;
@@ -162,16 +191,21 @@ void resumeAt(const char* row, Meanwhile meanwhile, bool has_base) {
   });
 }
 
-TEST(FaultAtEachStep, ARunThatIsResumedAfterItsLastChecksMakesThemAgain) {
+void resumeAtEachLastRow(Pause pause) {
   for (const char* row : {"seal/packs", "seal/older packs", "seal/keep lost", "seal/fold", "seal/twins"}) {
     for (const Meanwhile meanwhile : {Meanwhile::kNothing, Meanwhile::kOwnPacksGo}) {
-      resumeAt(row, meanwhile, /*has_base=*/false);
-      resumeAt(row, meanwhile, /*has_base=*/true);
+      resumeAt(row, pause, meanwhile, /*has_base=*/false);
+      resumeAt(row, pause, meanwhile, /*has_base=*/true);
     }
-    resumeAt(row, Meanwhile::kOlderPacksGo, /*has_base=*/true);
-    resumeAt(row, Meanwhile::kDamageIsReported, /*has_base=*/true);
+    resumeAt(row, pause, Meanwhile::kOlderPacksGo, /*has_base=*/true);
+    resumeAt(row, pause, Meanwhile::kDamageIsReported, /*has_base=*/true);
   }
 }
+
+TEST(FaultAtEachStep, ARunThatIsResumedAfterItsLastChecksMakesThemAgain) { resumeAtEachLastRow(Pause::kResumed); }
+TEST(FaultAtEachStep, ALeadThatWasFrozenAfterItsLastChecksMakesThemAgain) { resumeAtEachLastRow(Pause::kFrozen); }
+TEST(FaultAtEachStep, ARunThatWindsDownIsNotCompleteOverALossInItsPause) { resumeAtEachLastRow(Pause::kWindingDown); }
+TEST(FaultAtEachStep, ARunThatIsAbortedIsNotCompleteOverALossInItsPause) { resumeAtEachLastRow(Pause::kAborted); }
 
 // A directory is renamed after each stage. The cut loses the records of a write, and may undo all those renames.
 bool cutPower(Scene& scene, size_t step, bool undoes, bool stays_down) {

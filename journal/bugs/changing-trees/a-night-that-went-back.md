@@ -23,7 +23,7 @@
 
 **A stop is a wait too.** The first fix left a hole, which its author named: a run that was stopped after the check of the packs, in the fold for instance, published a day later without another look. Now each new lead of such a run lists the reports and asks for every object that the snapshot needs. If anything is amiss, the run goes through the audit again. Once it has begun to fill `~lost` or to fold, it starts over instead, since going back from there is what brought the faults above. A first backup does neither, so it keeps its work. The lead asks alone, with one request for each of the run's own bundles; that was not timed at scale. Lives need no second look: the snapshot stores those that it was made in, and the next night compares. `FaultAtEachStep.ARunThatIsResumedAfterItsLastChecksMakesThemAgain` shows it.
 
-**Left.** A run whose last stage the ledger has taken only writes its listing when it is resumed. And a lead that is frozen, and goes on without being replaced, does not look again. The next night does.
+**Left.** A run that can neither audit again nor start over, and a frozen lead, had [a later fix](a-pause-after-the-last-checks.md).
 
 **Wrong guess:** that the second run needs no parameter, since it follows at once. After a night of six hours a quarter of a day's share is due again, and taking it would also have shrunk the next night's.
 

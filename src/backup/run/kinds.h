@@ -176,6 +176,7 @@ enum class BackupTask : uint8_t {
   kDateView,
   kFindLinkedDrops,
   kListDamaged,
+  kListLateLoss,
   kWriteTwins,
   kAuditSegments,
 

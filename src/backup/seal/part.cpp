@@ -7,6 +7,7 @@
 #include "backup/seal/blind_places.h"
 #include "backup/seal/damage.h"
 #include "backup/seal/dating.h"
+#include "backup/seal/late_loss.h"
 #include "backup/seal/lost_nights.h"
 #include "backup/seal/seal.h"
 #include "backup/seal/stored_objects.h"
@@ -97,6 +98,8 @@ BackupRows checkingPacks() {
     {.id = "seal/merge lost", .shown = "seal", .plan = mergeLost, .repeats = true},
     {.id = "seal/fold", .shown = "seal", .due = hasTimeToFold, .plan = foldCatalog},
     {.id = "seal/lists", .shown = "seal", .plan = listFolded, .repeats = true},
+    {.id = "seal/late loss", .shown = "seal", .due = hasLateLoss, .consults = {kNotesTable}, .writes = {kNotesTable},
+     .plan = planListingLateLoss},
     {.id = "seal/twins", .shown = "publish", .plan = planTwins},
   };
 }
@@ -113,6 +116,7 @@ void addSealTasks(TaskKinds& kinds, const TaskContext& task) {
   addDamageTasks(kinds, task.walk);
   addDatingTasks(kinds, task.walk);
   addKeepingLostTasks(kinds, task.context, task.stage, task.walk);
+  addLateLossTasks(kinds, task.context, task.stage, task.walk);
   addTwinTasks(kinds, task.context);
   if (task.walk.state.during(kSealPhase)) kinds.own<Sealing>(task.context, task.stage, task.walk).addTasks(kinds);
 }
