@@ -6,6 +6,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 - [Two directories changed places in a night that lacked their records](changing-trees/a-cycle-in-a-night-without-records.md)
 - [A night that waited for its sweep published old checks, and lost files when it went back](changing-trees/a-night-that-went-back.md)
+- [A run that paused after its last checks was `complete` over a loss](changing-trees/a-pause-after-the-last-checks.md)
 - [A metadata server's power cut between two nights left no gap](changing-trees/a-power-cut-between-two-nights.md)
 - [A count of links that was older than the name](changing-trees/a-count-older-than-the-name.md)
 - [A damaged copy was blamed on the source](changing-trees/a-damaged-copy-blamed-on-the-source.md)
@@ -123,6 +124,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [One error left a directory of a list as it was](lost-and-kept/an-error-at-a-listed-directory.md)
 - [An error that outlived its directory](lost-and-kept/an-error-that-outlived-its-directory.md)
 - [`forget` removed the last copy of an unread file after a rename](lost-and-kept/an-unread-file-that-was-renamed.md)
+- [An unread name changed hands, and `forget` took a last copy](lost-and-kept/an-unread-name-that-changed-hands.md)
 - [Edits were forgotten after an error and a short night](lost-and-kept/edits-forgotten-after-an-error-and-a-cut.md)
 - [An error, a mount or a lock was taken for a deletion](lost-and-kept/errors-taken-for-deletions.md)
 - [A cut night moved files out of their private directory](lost-and-kept/kept-files-and-their-guards.md)
@@ -133,7 +135,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [What moves into a directory that cannot be listed counts as deleted](lost-and-kept/moved-into-an-unreadable-directory.md)
 - [After a failed seal, a new directory inherited nothing](lost-and-kept/no-last-copies-after-a-failed-seal.md)
 - [An excluded name was saved below a directory that had been unreadable](lost-and-kept/rules-below-an-unread-directory.md)
-- [A short night drops a file that is excluded only at its old path (open)](lost-and-kept/a-rule-applied-at-a-stale-path.md)
+- [A short night drops a file that is excluded only at its old path](lost-and-kept/a-rule-applied-at-a-stale-path.md)
 
 ## Mounts and views
 
@@ -248,6 +250,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Prune removed the sound rows of a damaged layer](stores/a-layer-read-in-part.md)
 - [A restore waited for a manifest whose twin was sound](stores/a-manifest-that-keeps-failing.md)
 - [A part that was sent twice left a hollow bundle, under `complete`](stores/a-part-without-an-answer.md)
+- [A balancer sent a part twice, and the night was `complete`](stores/a-balancer-sent-a-part-twice.md)
 - [A probe left its upload open](stores/a-probe-left-its-upload-open.md)
 - [A part that was sent again lost its object](stores/a-repeated-part-deleted-the-first.md)
 - [A second completion, or an abort, freed a bundle's bytes](stores/a-second-completion-freed-a-bundle.md)

@@ -149,8 +149,7 @@ def test_a_file_that_is_moved_over_another_on_the_second_disk_during_the_walk_is
     assert saved(repo, "result") == b"run 0"
 
 
-@pytest.mark.parametrize("other_names", [
-    0, pytest.param(100_000, marks=pytest.mark.xfail(strict=True, reason="open bug: so many are not compared"))])
+@pytest.mark.parametrize("other_names", [0, 100_000])
 def test_a_directory_that_moves_on_the_second_disk_during_the_walk_is_found(repo, union, other_names):
     for number in range(other_names):
         os.mknod(union.disk("a") / f"other{number}")
