@@ -11,6 +11,8 @@ constexpr std::string_view kLateLossCounter = "late_loss";
 
 void noteLateLoss(Stage& stage) { stage.counters[std::string(kLateLossCounter)] = 1; }
 
+void forgetLateLoss(Stage& stage) { stage.counters.erase(std::string(kLateLossCounter)); }
+
 bool hasLateLoss(Planner& run) { return counter(run.stage.counters, kLateLossCounter) > 0; }
 
 void planListingLateLoss(Planner& run) { run.stage.tasks.push_back(makeTask(BackupTask::kListLateLoss, true)); }

@@ -11,6 +11,7 @@
 namespace sheaf {
 
 void noteLateLoss(Stage& stage);
+void forgetLateLoss(Stage& stage);
 
 // A row in the table of stages.
 bool hasLateLoss(Planner& run);
