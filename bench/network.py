@@ -86,11 +86,11 @@ class NetworkSite:
         self.site.pass_day(changes, *self.churn, *seed())
         return self.backup("log", floor.night_operations(self.files, changes), changes, *options, live=live)
 
-    def users_p99(self, load: float, is_near: bool, seconds: float) -> float:
+    def users_p99(self, load: float, is_near: bool) -> float:
         """They are beside the servers, or as far from them as Sheaf is."""
         source = self.site.source
         place = source.prefix if is_near else ()
-        output = run(*place, BIN / "simfs", "load", source, "--load", load, "--seconds", seconds).out
+        output = run(*place, BIN / "simfs", "load", source, "--load", load, "--seconds", 12).out
         return float(json.loads(output)["p99"])
 
 
@@ -160,10 +160,10 @@ def network_users(bench: Bench) -> Figures:
     with network_site(bench, 12_500_000) as site:
         site.slow_to(OPERATIONS * site.files / FILES)
         loads = {"tenth": (0.1, False), "half": (0.5, False), "near_tenth": (0.1, True), "near_half": (0.5, True)}
-        alone = {name: min(site.users_p99(*load, 2) for _ in range(3)) for name, load in loads.items()}
+        alone = {name: site.users_p99(*load) for name, load in loads.items()}
         backup = site.site.repo.start("backup", site.site.source)
         wait_until(lambda: len(backup.lines("checkpoint")) > 3, "the walk")
-        beside = {name: site.users_p99(*load, 12) for name, load in loads.items()}
+        beside = {name: site.users_p99(*load) for name, load in loads.items()}
         assert backup.running()
     return {name: beside[name] / alone[name] for name in loads}
 
