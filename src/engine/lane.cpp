@@ -11,7 +11,7 @@ void LaneKeeper::enclose(const std::vector<std::string>& shards, const std::vect
 }
 
 void LaneKeeper::startEarly(const Stage& stage, const std::string& stage_object) {
-  started_ = sheaf::startEarly(jobs_, stage, stage_object, enclosed_);
+  started_ = sheaf::startEarly(jobs_, lead_, stage, stage_object, enclosed_);
 }
 
 void LaneKeeper::run(const StagePlan& plan, const std::string& stage_object, bool fresh,

@@ -24,14 +24,15 @@ Bytes planToSend(const Stage& stage, size_t jobs) {
 // Jobs that are about equally quick keep their order, so that small stages find what the last has read in the caches.
 int paceOf(const Member& job) { return static_cast<int>(std::bit_width(job.status.commit_ms / 256)); }
 
+std::pair<bool, int> rankOf(const MemberSlot* slot) { return {slot->job().is_witness, paceOf(slot->job())}; }
+
 // The quickest last, after those that have found the source silent.
 std::vector<MemberSlot*> idleSlots(const std::vector<Member*>& members, SlotIndex index) {
   std::vector<MemberSlot*> idle;
   for (Member* member : members) {
     if (member->slots[index].idle()) idle.push_back(&member->slots[index]);
   }
-  std::ranges::sort(idle, std::greater(),
-                    [](const MemberSlot* slot) { return std::pair(slot->job().is_witness, paceOf(slot->job())); });
+  std::ranges::sort(idle, std::greater(), rankOf);
   return idle;
 }
 
@@ -51,10 +52,13 @@ std::vector<MemberSlot*> idleExtraSlots(const std::vector<Member*>& members) {
 
 }  // namespace
 
-std::set<std::string> startEarly(Membership& jobs, const Stage& stage, const std::string& stage_object,
+std::set<std::string> startEarly(Membership& jobs, const std::string& lead, const Stage& stage, const std::string& stage_object,
                                  const std::map<std::string, Bytes>& checkpoints) {
   const Bytes plan = planToSend(stage, checkpoints.size());
   std::vector<MemberSlot*> idle = idleSlots(jobs.available(), kMainSlot);
+  // The lead plans the next stage from its own job's cache. So that job comes first, unless another is quicker.
+  const auto own = std::ranges::find(idle, lead, [](const MemberSlot* slot) { return slot->job().status.job; });
+  if (own != idle.end() && rankOf(*own) == rankOf(idle.back())) std::swap(*own, idle.back());
   std::set<std::string> started;
   for (const auto& [id, checkpoint] : checkpoints) {
     // The store has neither yet.

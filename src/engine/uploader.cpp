@@ -1,5 +1,6 @@
 #include "engine/uploader.h"
 
+#include "engine/cache/run_cache.h"
 #include "repository/contents.h"
 
 namespace sheaf {
@@ -19,9 +20,10 @@ constexpr size_t kMostParts = 28;
 
 }  // namespace
 
-Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers)
+Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache)
     : store_(store),
       reachability_(reachability),
+      cache_(cache),
       bytes_(kMaxBytesOnTheirWay),
       least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)),
       most_bundles_(std::max(walkers, kLeastStreams)),
@@ -37,7 +39,8 @@ void Uploader::add(Object object) {
 void Uploader::put(Object object, Budget::Lease lease) {
   start([this, held = std::make_shared<std::pair<Object, Budget::Lease>>(std::move(object), std::move(lease))] {
     const auto write = [&] { store_.put(held->first.key, held->first.bytes); };
-    if (!tolerate(Fault::kNotFound, [&] { reachability_.write(write); })) dropped_ = true;
+    if (!tolerate(Fault::kNotFound, [&] { reachability_.write(write); })) return void(dropped_ = true);
+    if (cache_ != nullptr) cache_->noteStored(held->first.key, held->first.bytes);
   });
 }
 

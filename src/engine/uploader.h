@@ -7,10 +7,12 @@
 
 namespace sheaf {
 
+class RunCache;
+
 // Moves walkers' objects into the store, many at a time, and knows which are durable.
 class Uploader {
  public:
-  Uploader(Store& store, Reachability& reachability, size_t walkers);
+  Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache = nullptr);
 
   // These wait only while too many bytes, or too many objects for that many walkers, are on their way.
   void add(Object object);
@@ -44,6 +46,7 @@ class Uploader {
 
   Store& store_;
   Reachability& reachability_;
+  RunCache* cache_;
   Budget bytes_;
   size_t least_charge_;  // bounds the number of puts
   size_t most_bundles_;  // that take packs at once

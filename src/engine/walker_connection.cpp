@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "engine/cache/run_cache.h"
 #include "repository/contents.h"
 
 namespace sheaf {

@@ -19,7 +19,7 @@ struct PoolSetup {
   Reachability& reachability;
   CreditRelay& credit;
   WalkerSetup walker;
-  SharedReads* cache = nullptr;
+  RunCache* cache = nullptr;
 };
 
 // What the connections of one pool share. With their own tasks it is the shard's state, and is

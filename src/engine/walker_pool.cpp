@@ -6,7 +6,7 @@
 namespace sheaf {
 
 WalkerPool::WalkerPool(const PoolSetup& setup, size_t walkers)
-    : uploader_(setup.store, setup.reachability, walkers), state_{setup, uploader_} {
+    : uploader_(setup.store, setup.reachability, walkers, setup.cache), state_{setup, uploader_} {
   state_.changed = [this] { feed(); };
   while (walkers_.size() < walkers) walkers_.emplace_back(state_);
 }

@@ -1,7 +1,8 @@
 #pragma once
 
 // What one job holds of the run's cache (docs/engine.md#the-cache). A *page* is a part of a segment that is worth a
-// request. All that it holds has come from the store during this run, and is still sealed.
+// request. All that it holds is still sealed, and has come from the store during this run, but for the working segments
+// that its job has stored.
 
 #include <set>
 
@@ -18,6 +19,8 @@ class PageCache final : public SharedReads {
 
   // Readers that want the same bytes share one request. They get nothing if that fails.
   std::optional<Bytes> read(const SegmentRead& read) override;
+  bool holds(const SegmentRead& read) const { return kept_.holds(read.object, read.offset, read.size); }
+  void keep(const std::string& object, ByteView bytes) { kept_.keep(object, 0, std::make_shared<const Bytes>(bytes)); }
 
  private:
   struct Span {

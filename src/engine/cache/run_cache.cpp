@@ -7,6 +7,7 @@
 
 #include "base/retry.h"
 #include "engine/timing.h"
+#include "store/key.h"
 #include "store/traffic.h"
 
 namespace sheaf {
@@ -52,12 +53,17 @@ void RunCache::meet(const std::vector<CacheHome>& homes) {
 }
 
 std::optional<Bytes> RunCache::read(const SegmentRead& read) {
+  if (isWorkingSegment(read.object) && pages_.holds(read)) return pages_.read(read);
   dialAll();
   std::shared_ptr<Peer> peer = homeOf(read.object);
   for (; peer && !peer->is_linked; peer = homeOf(read.object)) linked_.waitFor(peer->first_dial_ends - now());
   if (!peer) return readAt(self_, pages_, read);
   std::optional<Bytes> bytes = readAt(*peer, peer->asker, read);
   return bytes || peer->is_linked ? std::move(bytes) : readAt(self_, pages_, read);
+}
+
+void RunCache::noteStored(const std::string& key, ByteView bytes) {
+  if (isWorkingSegment(key) && bytes.size() <= SegmentRead::kMostBytes) pages_.keep(key, bytes);
 }
 
 // All at once, so that homes which are out of reach cost one wait together.

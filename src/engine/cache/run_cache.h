@@ -18,6 +18,8 @@ class RunCache final : public SharedReads {
   RunCache(Store& store, std::unique_ptr<SpillFile> file, JobPort& port, const Sealer& sealer, const Run& run);
 
   std::optional<Bytes> read(const SegmentRead& read) override;
+  // The next stage will want a working segment, mostly in the same job. No verdict rests on the store's having it.
+  void noteStored(const std::string& key, ByteView bytes);
 
   // Without addresses if it cannot listen.
   const CacheHome& self() const { return self_.home; }

@@ -47,6 +47,7 @@ def test_a_small_working_segment_takes_one_request_and_a_doubt_only_costs_its_wo
     writes = [path for method, path, _ in proxy.requests if method in ("PUT", "POST") and "/segments/" in path]
     assert any(path.endswith(".work") for path in writes)
     assert all((".work" in path) != ("upload" in path) for path in writes), writes
+    assert not [path for method, path, _ in proxy.requests if method == "GET" and ".work" in path]
 
     simfs("churn", source, "--files", 1000, "--seed", 2)
     proxy.spoil_path = refuse_one
