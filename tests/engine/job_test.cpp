@@ -26,6 +26,7 @@ struct Numbers {
   uint64_t to = 0;
   bool chain = false;         // each task leaves just one other, so nothing can be stolen
   bool forbids_zero = false;  // once it winds down, a task that waits at that number holds it up
+  uint64_t repeats = 0;       // further stages that count them again
 };
 
 struct Crash {
@@ -46,6 +47,10 @@ class Counting : public Program {
     // So that the job has reached its lead.
     if (outlives_ledger_) sleepFor(100ms);
     if (std::exchange(stage.name, "count").empty()) return stage.tasks.push_back(makeTask(0, all_));
+    if (stage.stamp <= 2 + all_.repeats) {
+      stage.name = "count again";
+      return stage.tasks.push_back(makeTask(0, all_));
+    }
     if (planMerge(stage, 0, 1)) return;
     TableReader table(services_.cache, stage.tables[0]);
     for (Cursor rows = table.scan({}); rows.row(); rows.next()) ++stage.counters["rows"];
@@ -65,7 +70,7 @@ class Counting : public Program {
     size_t width() const override { return 2; }
 
     void run(const Task& task, Step& step) override {
-      auto [from, to, chain, unused] = decode<Numbers>(task.state);
+      auto [from, to, chain, unused, repeats] = decode<Numbers>(task.state);
       if (chain && to - from > 16) step.spawn(makeTask(0, Numbers{from + 16, std::exchange(to, from + 16), true}));
       if (to - from > 16) return salvage(task, step);
       sleepFor(2ms);
@@ -80,7 +85,7 @@ class Counting : public Program {
     }
 
     void salvage(const Task& task, Step& step) override {
-      const auto [from, to, chain, unused] = decode<Numbers>(task.state);
+      const auto [from, to, chain, unused, repeats] = decode<Numbers>(task.state);
       if (to - from == 1) return step.count("salvaged", from);
       step.spawn(makeTask(0, Numbers{(from + to) / 2, to}));
       step.spawn(makeTask(0, Numbers{from, (from + to) / 2}));
@@ -429,6 +434,19 @@ TEST_F(JobTest, SmallPlansAndCheckpointsAreNotReadBack) {
   simulate([&] {
     expectEachOnce(finish(1));
     EXPECT_EQ(store_->reads_of_runs, 0U);
+  });
+}
+
+TEST_F(JobTest, AStageThatIsShorterThanAStealStaysWithItsJob) {
+  all_ = {.to = 4000, .repeats = 4};
+  store_->before_put_of_run = [] { sleepFor(150ms); };
+  simulate([&] {
+    const std::unique_ptr<Job> first = makeJob(true, kDefaultCheckpointInterval);
+    const std::unique_ptr<Job> second = makeJob(false, kDefaultCheckpointInterval);
+    parallelFor(2, 2, [&](size_t i) { (i == 0 ? first : second)->run(); });
+    // Only in the first, before a job knows what a commit takes.
+    EXPECT_GT(noticed(Notice::kSteal), 0U);
+    for (const Notice& notice : notices_) EXPECT_FALSE(notice.kind == Notice::kSteal && notice.phase == "count again");
   });
 }
 
