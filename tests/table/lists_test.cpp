@@ -101,22 +101,29 @@ TEST(Lists, EveryObjectIsVisitedAndOneListingShowsThem) {
   });
 }
 
+struct PagedStore : WatchedStore {
+  void list(const std::string& folder, const std::function<void(const Entry&)>& visit) override {
+    for (std::optional<std::string> after = ""; after;) after = listSome(folder, *after, page_keys, visit);
+  }
+};
+
 TEST(Lists, TheUnnamedSegmentsOfALargeRunGoSideBySide) {
   simulate(1, [] {
-    Model model(1);
+    PagedStore store;
+    Sealer sealer(testKey());
     Snapshot published{.info = {.id = randomName(), .mode = BackupMode::kLog}};
     const std::string folder = stored::kSegments.folder(published.info.id);
     const std::string named = folder + randomName();
     published.tables[0] = {{.object = named}};
-    model.store.put(named, "rows");
-    for (int i = 0; i < 1600; ++i) model.store.put(folder + randomName(), "rows");
-    model.store.page_keys = 20;
+    store.put(named, "rows");
+    for (int i = 0; i < 1600; ++i) store.put(folder + randomName(), "rows");
+    store.page_keys = 20;
     // So the clock counts the listings in a row.
-    model.store.before = [](std::string_view call, const std::string&) { sleepFor(call == "list" ? 1s : 0s); };
+    store.before = [](std::string_view call, const std::string&) { sleepFor(call == "list" ? 1s : 0s); };
     const Instant began = now();
-    removeUnnamedSegments(model.store, model.sealer, published);
+    removeUnnamedSegments(store, sealer, published);
     EXPECT_LE((now() - began) / 1s, 12);
-    EXPECT_EQ(model.store.sizeOf(folder), model.store.get(named).size());
+    EXPECT_EQ(store.sizeOf(folder), store.get(named).size());
   });
 }
 
