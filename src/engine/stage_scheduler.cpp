@@ -52,8 +52,8 @@ std::vector<MemberSlot*> idleExtraSlots(const std::vector<Member*>& members) {
 
 }  // namespace
 
-std::set<std::string> startEarly(Membership& jobs, const std::string& lead, const Stage& stage, const std::string& stage_object,
-                                 const std::map<std::string, Bytes>& checkpoints) {
+std::set<std::string> startEarly(Membership& jobs, const std::string& lead, const Stage& stage,
+                                 const std::string& stage_object, const std::map<std::string, Bytes>& checkpoints) {
   const Bytes plan = planToSend(stage, checkpoints.size());
   std::vector<MemberSlot*> idle = idleSlots(jobs.available(), kMainSlot);
   // The lead plans the next stage from its own job's cache. So that job comes first, unless another is quicker.

@@ -10,8 +10,8 @@ namespace sheaf {
 
 // Hands a new stage's shards to idle jobs while the lead is still committing it, and returns those that have found one.
 // The jobs commit nothing before the stage's scheduler runs. `checkpoints` are the copies to send, by shard.
-std::set<std::string> startEarly(Membership& jobs, const std::string& lead, const Stage& stage, const std::string& stage_object,
-                                 const std::map<std::string, Bytes>& checkpoints);
+std::set<std::string> startEarly(Membership& jobs, const std::string& lead, const Stage& stage,
+                                 const std::string& stage_object, const std::map<std::string, Bytes>& checkpoints);
 
 // Gets one stage's shards done: decides which job works on which, and pairs idle jobs with busy ones.
 class StageScheduler {
