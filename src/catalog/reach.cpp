@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMostRemembered = 250'000;
 // Dropping leaves is a scan, but following parents looks single rows up, each in every layer.
 constexpr size_t kFollowedDepth = 4;
+// Of a table that a walker keeps whole.
+constexpr size_t kCachedDepth = 16;
 constexpr uint64_t kScannedInTask = 196608;
 constexpr uint64_t kFollowedInTask = 65536;
 constexpr char kHasEntries = '\2';
@@ -52,7 +54,9 @@ bool planReach(SegmentCache& cache, Stage& stage, uint64_t most_followed) {
   const uint64_t rows = rowCount(tableOf(stage.tables, kParentsTable));
   // Long chains hardly shrink.
   const bool drop_leaves = rows > most_followed && (before == 0 || 2 * rows < before);
-  if (planMerges(stage, {kParentsTable}, drop_leaves ? inputDepth(cache) : kFollowedDepth)) return true;
+  const size_t scanned_depth = inputDepth(cache, tableOf(stage.tables, kParentsTable));
+  const size_t followed_depth = rows <= most_followed ? std::min(scanned_depth, kCachedDepth) : kFollowedDepth;
+  if (planMerges(stage, {kParentsTable}, drop_leaves ? scanned_depth : followed_depth)) return true;
   stage.tables.erase(kParentsInput);
   if (!hasRows(stage.tables, kParentsTable)) return false;
   moveTable(stage.tables, kParentsTable, kParentsInput);

@@ -10,6 +10,11 @@ namespace {
 
 constexpr size_t kDearInputDepth = 4;
 constexpr size_t kCheapInputDepth = 48;
+// A walker fetches so much in one round trip, and few walkers get any of it. A stage to merge it takes several.
+constexpr uint64_t kSmallInputBytes = 4 * kMiB;
+constexpr size_t kSmallInputDepth = 32;
+// Through the run's cache the store is asked only once, and a walker can keep about so much.
+constexpr uint64_t kSharedInputBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -61,8 +66,11 @@ uint64_t joinRows(SegmentCache& cache, const Table& changed, const Table& catalo
   return std::clamp(rowCount(changed) / tasks, least, most);
 }
 
-size_t inputDepth(SegmentCache& cache) {
-  return requestsAreDear(cache.state().store) ? kDearInputDepth : kCheapInputDepth;
+size_t inputDepth(SegmentCache& cache, const Table& table) {
+  const uint64_t bytes = storedBytes(table);
+  if (!requestsAreDear(cache.state().store) || (cache.state().shared != nullptr && bytes <= kSharedInputBytes))
+    return kCheapInputDepth;
+  return bytes <= kSmallInputBytes ? kSmallInputDepth : kDearInputDepth;
 }
 
 void moveTable(Tables& tables, TableId from, TableId to) {

@@ -65,7 +65,7 @@ inline uint32_t shareOf(size_t width, size_t at_once) { return (width - 1) / at_
 // How many segments may overlap in a table that a stage reads.
 constexpr size_t kWorkingDepth = 24;
 // How many may overlap in a scratch table that all walkers read. Where requests are dear, each would make one for every
-// segment.
-size_t inputDepth(SegmentCache& cache);
+// segment of a large one.
+size_t inputDepth(SegmentCache& cache, const Table& table);
 
 }  // namespace sheaf

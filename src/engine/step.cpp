@@ -7,7 +7,7 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kLeastHeldBytes = 16 * kKiB;
+constexpr size_t kLeastHeldBytes = kKiB;
 
 }  // namespace
 

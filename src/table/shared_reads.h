@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 
@@ -18,6 +19,11 @@ struct SegmentRead {
   static constexpr uint64_t kMostBytes = 4 * kMiB;
   bool isValid() const { return size > 0 && size <= kMostBytes && size <= object_size && offset <= object_size - size; }
 };
+
+// A segment's pages are of equal size, so that none is a mere remainder.
+inline uint64_t pageBytesOf(uint64_t object_size, uint64_t request_bytes) {
+  return (object_size - 1) / std::max<uint64_t>(object_size / request_bytes, 1) + 1;
+}
 
 // What other readers have fetched from the store, or will want too. It is never the last word: a reader that gets
 // nothing, or bytes that do not open, asks the store itself.

@@ -8,9 +8,6 @@ namespace {
 // The store holds a merge's rows twice until its stage ends, so large merges take turns. A first backup needs as
 // much room for its twins.
 constexpr uint64_t kMergedAloneBytes = 4 * kGiB;
-// A walker fetches so much in one round trip, and few walkers get any of it. A stage to merge it takes ten.
-constexpr uint64_t kSmallInputBytes = 4 * kMiB;
-constexpr size_t kSmallInputDepth = 32;
 
 }  // namespace
 
@@ -18,9 +15,7 @@ bool Planner::merge(std::span<const TableId> tables) {
   bool planned = false;
   for (const TableId table : tables) {
     // The notes are read once, and stay with the snapshot.
-    const bool is_small = storedBytes(tableOf(stage.tables, table)) <= kSmallInputBytes;
-    const size_t depth =
-        table == kNotesTable ? kWorkingDepth : std::max(inputDepth(cache), is_small ? kSmallInputDepth : 0);
+    const size_t depth = table == kNotesTable ? kWorkingDepth : inputDepth(cache, tableOf(stage.tables, table));
     planned |= table == kCatalog ? mergeCatalog() : planMerges(stage, {table}, depth);
   }
   if (planned) mergeOthers();

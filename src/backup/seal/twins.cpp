@@ -122,7 +122,7 @@ void auditBySegments(BackupContext& context, const BackupState& state, const Tab
     if (bytes > kMostHeldBytes) return;
     tolerateBadObject([&] {
       if (state.audits == 1 || !isWhole(store, twinKey(key), size))
-        held[i] = cache.hold(key, store.getRange(key, 0, size));
+        held[i] = cache.hold(key, fetchSound(cache, objects[i]));
     });
   });
   turn.release();

@@ -26,10 +26,8 @@ PageCache::PageCache(Store& store, std::unique_ptr<SpillFile> file, const std::s
       own_folder_(stored::kSegments.folder(run)),
       kept_(std::move(file), kPagesInMemory * page_bytes_) {}
 
-// A segment's pages are of equal size, so that none is a mere remainder.
 std::vector<PageCache::Part> PageCache::cut(const SegmentRead& read) const {
-  const uint64_t pages = std::max<uint64_t>(read.object_size / page_bytes_, 1);
-  const uint64_t each = (read.object_size - 1) / pages + 1;
+  const uint64_t each = pageBytesOf(read.object_size, page_bytes_);
   std::vector<Part> parts;
   for (uint64_t from = read.offset, end = from + read.size; from < end; from = parts.back().wanted.to) {
     const uint64_t start = from - from % each;
