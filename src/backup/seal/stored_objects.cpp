@@ -14,10 +14,10 @@ namespace {
 constexpr std::string_view kLostPacksCounter = "packs_lost";
 constexpr std::string_view kToReadCounter = "lost_files_to_read";
 constexpr std::string_view kGivenUpCounter = "lost_files_given_up";
-constexpr size_t kRequestsAtOnce = 16;
+constexpr size_t kRequestsAtOnce = 32;
 
 // Packs of many writers share a bundle, and each walker asks about it for itself. A task may make a request for each.
-Partitioning checking(size_t width) { return {BackupTask::kCheckPacks, 512, 0, shareOf(width, 4)}; }
+Partitioning checking(size_t width) { return {BackupTask::kCheckPacks, 2048, 0, shareOf(width, 4)}; }
 Partitioning finding(size_t width) { return {BackupTask::kFindLostFiles, 16384, kIdBytes, shareOf(width, 8)}; }
 Partitioning checkingObjects(size_t width) { return {BackupTask::kCheckObjects, 4096, 0, shareOf(width, 4)}; }
 Partitioning listingOlder(size_t width) { return {BackupTask::kListOlderPacks, 65536, kIdBytes, shareOf(width, 8)}; }
