@@ -2,6 +2,7 @@
 
 #include "engine/costs.h"
 #include "engine/merge.h"
+#include "table/lists.h"
 
 namespace sheaf {
 
@@ -14,6 +15,7 @@ WalkerPool::WalkerPool(const PoolSetup& setup, size_t walkers)
 void WalkerPool::run() {
   Group group;
   group.spawn([this] { uploader_.awaitFailure(); });
+  group.spawn([this] { ahead_.run(); });
   for (WalkerConnection& walker : walkers_) group.spawn([&walker] { walker.run(); });
   group.wait();
 }
@@ -143,6 +145,7 @@ void WalkerPool::putBack(std::vector<Task> tasks) {
 }
 
 void WalkerPool::mergeTiers(Tables durable, ObsoleteSegments& obsolete) {
+  ahead_.offer(allEntries(durable), state_.stamp);
   // The first walker gets these merges, so they take turns. It also gets the first task of a stage, and should then
   // have the last stage's blocks in its cache.
   if (!finished()) walkers_.splice(walkers_.end(), walkers_, walkers_.begin());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "engine/cache/fetch_ahead.h"
 #include "engine/obsolete_segments.h"
 #include "engine/walker_connection.h"
 
@@ -56,6 +57,7 @@ class WalkerPool {
 
   Uploader uploader_;
   PoolState state_;
+  FetchAhead ahead_{state_.cache, state_.store.requestCostBytes()};
   std::list<WalkerConnection> walkers_;
   bool demand_ = false;
   size_t unassigned_before_demand_ = 0;

@@ -1,5 +1,6 @@
 // The run's cache: what it spares the store, and that nothing depends on it.
 
+#include "engine/cache/fetch_ahead.h"
 #include "engine/cache/run_cache.h"
 #include "store/forwarding.h"
 #include "support/memory_network.h"
@@ -87,6 +88,26 @@ TEST(RunCache, AllJobsTogetherFetchWhatTheRunHasWrittenOnce) {
     scene.readScattered(5000);
     EXPECT_EQ(scene.store.reads, kCachedPages);
     EXPECT_EQ(scene.refusals, 0U);
+  });
+}
+
+TEST(RunCache, WhatAShardHasMergedIsFetchedAheadForAllJobs) {
+  simulate(1, [] {
+    CacheScene scene(3, kRoomForAll, "tonight");
+    constexpr uint64_t kStamp = 5;
+    const auto segment = [&](uint64_t object, uint64_t layer, uint64_t stamp) {
+      return Segment{.object = scene.keyOf(object), .size = kCachedObjectBytes, .min_stamp = stamp, .layer = layer};
+    };
+    // The others are yet to be merged, and the output of a stage that only merges.
+    const Table shard{segment(0, 1, kStamp), segment(1, 1, kStamp), segment(2, 0, kStamp), segment(3, 3, kStamp - 1)};
+    FetchAhead ahead(&*scene.jobs[0].cache, kCachePage);
+    ahead.offer(shard, kStamp);
+    race({[&] { ahead.run(); }, [] { sleepFor(1s); }});
+    for (uint64_t object = 0; object < shard.size(); ++object) {
+      const SegmentRead all{scene.keyOf(object), kCachedObjectBytes, 0, kCachedObjectBytes, /*is_passing=*/true};
+      EXPECT_EQ(scene.jobs[1].cache->read(all) == scene.objects[object], object < 2);
+    }
+    EXPECT_EQ(scene.store.bytes_read, 2 * kCachedObjectBytes);
   });
 }
 
