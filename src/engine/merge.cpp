@@ -4,6 +4,7 @@
 
 #include "engine/layers.h"
 #include "engine/merge_task.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -118,6 +119,10 @@ bool planLists(Stage& stage, TableId table, std::span<const Layer> layers) {
 
 size_t mergeFanIn(const Store& store) {
   return std::clamp(kLeastFanIn * kMiB / std::max<size_t>(store.requestCostBytes(), 1), kLeastFanIn, kMostFanIn);
+}
+
+size_t mergeFanIn(SegmentCache& cache) {
+  return std::max(mergeFanIn(cache.state().store), cache.state().shared != nullptr ? kWidestFanIn : 0);
 }
 
 bool planMerge(Stage& stage, TableId table, size_t depth, Deletions if_whole, uint64_t hidden_stamp) {

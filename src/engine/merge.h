@@ -13,7 +13,9 @@ constexpr uint8_t kMergeKind = kFirstEngineKind;
 // pass takes the place of two.
 constexpr size_t kLeastFanIn = 64;
 size_t mergeFanIn(const Store& store);
-// Then they limit a run sooner than its cores do.
+// For a stage's merges. Through the run's cache, neighbouring steps share the requests for their small parts.
+size_t mergeFanIn(SegmentCache& cache);
+// Such requests limit a run sooner than its cores do.
 inline bool requestsAreDear(const Store& store) { return store.requestCostBytes() >= 256 * kKiB; }
 
 // For advance(): if the table is deeper than `depth`, moves segments of it into merge tasks of

@@ -1,7 +1,6 @@
 #include "engine/merge_task.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "engine/layers.h"
 #include "engine/partition.h"
@@ -19,7 +18,6 @@ constexpr size_t kMostLocatedPieces = 256;
 constexpr size_t kCuttingCacheBytes = 160 * kMiB;
 constexpr uint64_t kLeastPiece = 256 * kKiB;
 constexpr uint64_t kPiecesOfHugeMerge = 256;
-constexpr uint64_t kFewPieces = 16;
 constexpr uint64_t kMostRowsInPiece = 4'000'000;
 // A segment is too small to stay if it is less than this part of a whole one.
 constexpr uint64_t kStayingShare = 32;
@@ -125,14 +123,12 @@ void passOn(const Merge& merge, Table entries, Step& step) {
   step.attach(merge.output, entries);
 }
 
-// Each piece makes a request for every layer, and two where a segment ends, so it takes two requests' worth from each.
-// Where that leaves too few pieces for the cores, they shrink until the requests take about as long as one's work does.
-uint64_t pieceByRequests(const Store& store, size_t depth, uint64_t whole_work) {
-  const uint64_t worth = 2 * store.requestCostBytes() * depth;
-  const double even = std::sqrt(static_cast<double>(whole_work) * static_cast<double>(worth) / kFewPieces);
-  const uint64_t for_cores =
-      requestsAreDear(store) ? static_cast<uint64_t>(even) : std::min(worth / 2, whole_work / kPiecesOfHugeMerge);
-  return std::min({worth, for_cores, 2 * largestPiece()});
+// Each piece makes a request for every layer, and two where a segment ends. If those are cheap, or the run's cache
+// joins them, only a huge merge takes a whole request's worth from each: it has pieces enough for all cores.
+uint64_t pieceByRequests(const SegmentCache::State& cache, size_t depth, uint64_t whole_work) {
+  const uint64_t worth = cache.store.requestCostBytes() * depth;
+  const bool is_dear = requestsAreDear(cache.store) && cache.shared == nullptr;
+  return std::min(is_dear ? 2 * worth : std::min(worth, whole_work / kPiecesOfHugeMerge), 2 * largestPiece());
 }
 
 // For a merge that the run waits for.
@@ -144,7 +140,7 @@ uint64_t urgentPiece(SegmentCache& cache, const Table& inputs, uint64_t whole_wo
   const uint64_t for_all_cores = std::max(work / kPiecesForAllCores, segment);
   const uint64_t least =
       std::min(for_all_cores, std::max(pieceWork(cache, inputs), requestsAreDear(store) ? segment : 0));
-  const uint64_t by_requests = pieceByRequests(store, overlapDepth(inputs), std::max(work, whole_work));
+  const uint64_t by_requests = pieceByRequests(cache.state(), overlapDepth(inputs), std::max(work, whole_work));
   // Rows that take next to no bytes still take time.
   const uint64_t by_rows = (work / (rowCount(inputs) + 1) + 1) * kMostRowsInPiece;
   const uint64_t piece = std::max(std::min(std::max(least, by_requests), by_rows), kLeastPiece);

@@ -1,10 +1,13 @@
 #include "engine/merge.h"
 
+#include "engine/cache/page_cache.h"
 #include "engine/excerpt.h"
 #include "engine/local.h"
 #include "engine/merge_task.h"
 #include "engine/partition.h"
+#include "support/memory_spill_file.h"
 #include "table/model.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -431,6 +434,32 @@ TEST(Merge, WhatAWalkLeavesIsReadAboutOnceAndInLargeRequests) {
     Merger().run(model);
     EXPECT_EQ(rowCount(model.table), 54 * 1400 + 30 * 40);
     EXPECT_LT(model.store.reads, bytes / model.store.request_cost * 3 / 2);
+    EXPECT_LT(model.store.bytes_written, bytes * 11 / 10);
+  });
+}
+
+// What many shards leave that were too short to merge their layers.
+TEST(Merge, ThroughTheRunsCacheManyLayersAreReadAndWrittenOnce) {
+  simulate(1, [] {
+    const SmallTables small({.segment_bytes = 2 * kMiB});
+    Model model(1);
+    model.store.request_cost = kMiB;
+    for (int layer = 0; layer < 150; ++layer) {
+      for (int i = 0; i < 300; ++i) model.buffer.add({Model::numberKey(model.random()), randomBytes(500)});
+      model.drain();
+    }
+    PageCache pages(model.store, std::make_unique<MemorySpillFile>(0), model.table.at(0).object.substr(9, 16));
+    model.cache.state().shared = &pages;
+    const uint64_t bytes = storedBytes(model.table);
+    model.store.bytes_written = 0;
+    Stage stage{.tables = {{0, model.table}}, .merge_fan_in = mergeFanIn(model.cache)};
+    ASSERT_TRUE(planMerge(stage, 0, 1));
+    model.table = stage.tables[0];
+    Merger merger;
+    merger.first = stage.tasks;
+    merger.run(model);
+    EXPECT_EQ(rowCount(model.table), 150 * 300);
+    EXPECT_EQ(model.store.reads, 150);
     EXPECT_LT(model.store.bytes_written, bytes * 11 / 10);
   });
 }
