@@ -151,7 +151,8 @@ void mergeForStriking(Planner& run) {
   const Tables& tables = run.stage.tables;
   const bool are_few =
       rowCount(tableOf(tables, kFindingsTable)) + rowCount(tableOf(tables, kSweptNames)) <= kFewFindings;
-  for (const TableId id : {kFindingsTable, kSweptNames, kRefreshedObjects, kRefreshedPlaces, kDirtyObjects, kDirtyPlaces})
+  for (const TableId id :
+       {kFindingsTable, kSweptNames, kRefreshedObjects, kRefreshedPlaces, kDirtyObjects, kDirtyPlaces})
     planMerges(run.stage, {id}, are_few ? kDeepestForStriking : inputDepth(run.cache, tableOf(tables, id)));
 }
 
