@@ -13,11 +13,11 @@ A request costs that store 2.7 ms.
 | A job merges every 16 layers beside the walk, and the first merge takes only the small ones | Thin | 3,524 | 246 |
 | The same | Flatten | 807 | 1,387 |
 | A piece takes 2 MiB of each layer | Flatten | 1,387 | 734 |
-| The first audit takes its segments from the run's cache | Audit | 553, of which the cache by itself spares the lookups; all of the catalog | 140; what the catch-up has not fetched |
+| The first audit takes its segments from the run's cache | Audit | 553 | 140, with the lookups that the cache spares by itself |
 | The cache fetches what a job has merged, during the walk; and one merge takes 256 layers | Thin and flatten | 835 | 237, and no first merge |
 | An input of up to 32 MiB is not merged before a stage reads it | Sums | 247, in 4 or 5 stages | 4, in 2 or 3 |
 
-The store now writes 3.67 GB for 3.97, of which two catalogs come after the walk, not three.
+The store now writes 3.65 GB for 3.97, of which two catalogs come after the walk, not three. About half of that saving is from [smaller blocks](cpu-of-a-file.md).
 
 ## Few layers when the walk ends
 
@@ -26,6 +26,7 @@ Now the job merges every 16, whoever wrote them. That reads a catalog more while
 
 **It failed with eight jobs of one walker.** They steal from each other so often that few shards live for 16 layers: the first merge made 767 reads, and rewrote most of the catalog. But [the cache](../docs/engine.md#the-cache) fetches whole pages of a run's own segments,
 so neighbouring pieces share their requests. Where there is one, a merge takes 256 layers at once. A table that is deeper still has its small layers merged first, beside the reading of the log.
+Those eight jobs then wrote 3.44 GB for 4.22, and the two merges made 867 reads for 1,349.
 
 | Tried | Result | Verdict |
 |---|---|---|
@@ -43,7 +44,13 @@ A cache's disk may give wrong bytes, so every block and the index are authentica
 
 ## Planted mistakes
 
-PLANTS
+A quarter of the simulator's seeds now charge a request as S3 does, since no other seed had a shard that lived for 256 layers.
+
+| Mistake | Caught by |
+|---|---|
+| A job drops one of its merges | `tally`, 6 seeds of 200 |
+| A task's early segments go to another table | `nights`, 13 of 40. At first none: no task wrote 16 KiB, so with tiny segments the bound is now 1 KiB. |
+| Bytes from the cache become a twin unchecked | `FetchSound.PassesOnNoWrongByteOfTheCacheOrTheStore`. **Not by 200 seeds of `nights`.** |
 
 ## Not built
 
@@ -58,7 +65,7 @@ PLANTS
 
 ## What stands in the way
 
-Two writes of the catalog, 5.7 s. And the cores: CPUTEXT
+Two writes of the catalog, 5.7 s. And the cores: the flatten takes 23 s of crowded CPU, the audit 24 and the sums 6, which on eight is about as long as those writes. No function has over a sixth of the audit.
 
 The sums still take a stage for each level, so at full size they have five or six, and a merge wherever their input is over 32 MiB. A night's audit, sums and check of packs are in the order that they had.
 All reads from the cache pass through a job's one thread, and through two across machines. Nothing here has run on separate machines.
