@@ -1,5 +1,6 @@
 #include "engine/walker_pool.h"
 
+#include "engine/cache/run_cache.h"
 #include "engine/costs.h"
 #include "engine/merge.h"
 #include "table/lists.h"
@@ -7,7 +8,9 @@
 namespace sheaf {
 
 WalkerPool::WalkerPool(const PoolSetup& setup, size_t walkers)
-    : uploader_(setup.store, setup.reachability, walkers, setup.cache), state_{setup, uploader_} {
+    : uploader_(setup.store, setup.reachability, walkers, setup.cache),
+      state_{setup, uploader_},
+      ahead_(setup.cache, setup.store.requestCostBytes()) {
   state_.changed = [this] { feed(); };
   while (walkers_.size() < walkers) walkers_.emplace_back(state_);
 }

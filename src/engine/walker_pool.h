@@ -57,7 +57,7 @@ class WalkerPool {
 
   Uploader uploader_;
   PoolState state_;
-  FetchAhead ahead_{state_.cache, state_.store.requestCostBytes()};
+  FetchAhead ahead_;
   std::list<WalkerConnection> walkers_;
   bool demand_ = false;
   size_t unassigned_before_demand_ = 0;
