@@ -15,7 +15,7 @@ SHARED_HEADERS = {
     "list": "following",
     "rolling": "rolling sweep unlogged_opens",
     "projects": "rows sums",
-    "seal": "stored_objects",
+    "seal": "late_loss stored_objects",
 }
 
 
