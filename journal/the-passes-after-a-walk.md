@@ -50,7 +50,7 @@ A quarter of the simulator's seeds now charge a request as S3 does, since no oth
 |---|---|
 | A job drops one of its merges | `tally`, 6 seeds of 200 |
 | A task's early segments go to another table | `nights`, 13 of 40. At first none: no task wrote 16 KiB, so with tiny segments the bound is now 1 KiB. |
-| Bytes from the cache become a twin unchecked | `FetchSound.PassesOnNoWrongByteOfTheCacheOrTheStore`. **Not by 200 seeds of `nights`.** |
+| Bytes from the cache become a twin unchecked | `FetchSound.PassesOnNoWrongByteOfTheCacheOrTheStore`; `nights`, only 2 of 1,400 |
 
 ## Not built
 
