@@ -120,6 +120,36 @@ TEST(SurplusNames, ANightLosesTheLogThatHasTheMove) {
   });
 }
 
+// A night that has no time for a file does not know its count either.
+TEST(SurplusNames, ErrorsHideAPendingFileOnTheNextNightWhichHasNoLog) {
+  int met = 0;
+  for (int scene = 0; scene < 48; ++scene) {
+    SCOPED_TRACE(scene);
+    onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId home = makeFiles(filesystem, {kRoot, "home"}, 0);
+      const ObjectId file = filesystem.make({home, "one"}, FileType::kRegular);
+      filesystem.link(file, {home, "two"});
+      filesystem.failing = [&](ObjectId id) { return id == file; };
+      Night night(site, {.begin = UINT64_MAX - 1});
+      night.after_stage = [&] { filesystem.write(file); };
+      const SnapshotRows first(site.repository, night.run([&] {
+        if (night.calls() > scene / 2U) scene % 2 == 0 ? night.beginWindDown() : night.closeNow();
+      }));
+      const auto is_pending = [&](const Note& note) { return note.id == file && lackOf(note).isPending(); };
+      if (std::ranges::none_of(first.notes, is_pending) || first.backlinks.at(file).size() < 2) return;
+      met += first.records.at(file).attributes.links == 0 ? 1 : 0;
+      sleepFor(23h);
+      filesystem.options.logged = false;
+      filesystem.failing = [&](ObjectId id) { return id == home; };
+      describeAs(site, [](SourceInfo& info) { info.trust.ids = Trust::Ids::kStable; });
+      const SnapshotRows rows(site.repository, site.backUp().info);
+      EXPECT_EQ(rows.backlinks.at(file).size(), 2);
+      EXPECT_EQ(rows.records.at(file).attributes.links, 2);
+    });
+  }
+  EXPECT_GT(met, 0);
+}
+
 // With a log or without, and with each name in turn as the one that stays.
 void withThreeDirectories(const std::function<void(MemorySite&, const std::vector<ObjectId>&)>& body) {
   for (const int variant : {0, 1, 2, 3}) {

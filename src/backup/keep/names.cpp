@@ -131,7 +131,9 @@ bool hasSurplusNames(CatalogView& catalog, const Note& skip, const ObjectRecord&
   const Lack lack = lackOf(skip);
   if (record.attributes.type == FileType::kDirectory || lack.why != Lack::kSkipped) return false;
   const size_t links = std::max(record.attributes.links, 1U);
-  return (lack.left_its_name || skip.reason == Note::kBusy) && catalog.places(skip.id, links + 1).size() > links;
+  // One that is unreadable and no error was pending, and lies behind an error now.
+  const bool may_have_moved = lack.left_its_name || skip.reason == Note::kBusy || skip.reason == Note::kUnreadable;
+  return may_have_moved && catalog.places(skip.id, links + 1).size() > links;
 }
 
 void raiseCount(ObjectId id, ObjectRecord record, size_t names, Step& step) {
