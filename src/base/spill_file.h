@@ -18,12 +18,12 @@ class SpillFile {
  public:
   virtual ~SpillFile() = default;
   // False if there is no room at that place. One call at a time.
-  virtual bool write(uint64_t position, ByteView bytes) = 0;
+  virtual bool write(uint64_t position, std::shared_ptr<const Bytes> bytes) = 0;
   virtual std::optional<Bytes> read(uint64_t position, uint64_t size) = 0;
 };
 
-// A temporary file, which is made by the first write. All such files of a disk together take at most a quarter of its
-// free space.
+// A temporary file, which is made by the first write. It grows only while three quarters of the space that was free then
+// are still free.
 std::unique_ptr<SpillFile> makeSpillFile();
 
 }  // namespace sheaf

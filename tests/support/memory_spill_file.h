@@ -12,11 +12,11 @@ class MemorySpillFile final : public SpillFile {
  public:
   explicit MemorySpillFile(uint64_t room) : room_(room) {}
 
-  bool write(uint64_t position, ByteView bytes) override {
-    const uint64_t end = position + bytes.size();
+  bool write(uint64_t position, std::shared_ptr<const Bytes> bytes) override {
+    const uint64_t end = position + bytes->size();
     if (end <= room_) {
       contents_.resize(std::max<uint64_t>(contents_.size(), end));
-      contents_.replace(position, bytes.size(), bytes);
+      contents_.replace(position, bytes->size(), *bytes);
     }
     wait();
     return end <= room_;

@@ -99,7 +99,7 @@ bool KeptRanges::writeAt(uint64_t position, const Range& range) {
   forgetOldestWhile([&](const Range& old) {
     return in_file_.size() >= kMostRanges || (old.position >= position && old.position < position + range.size);
   });
-  if (!file_->write(position, *range.bytes)) return false;
+  if (!file_->write(position, range.bytes)) return false;
   next_position_ += range.size;
   return true;
 }
