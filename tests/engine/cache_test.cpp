@@ -179,6 +179,17 @@ TEST(RunCache, AHomeThatHasGoneOrIsSlowCostsAShortWait) {
   }
 }
 
+// No read waits long enough to stand out.
+TEST(RunCache, AHomeThatIsALittleSlowDoesNotSetThePaceOfLookups) {
+  simulate(1, [] {
+    CacheScene scene(2, kRoomForAll, "tonight");
+    scene.jobs[0].way.delay = 400ms;
+    const Instant began = now();
+    for (uint64_t page = 0; page < kCachedPages; ++page) scene.read(1, page % 30, page / 30 * kCachePage);
+    EXPECT_LT(now() - began, 10s);
+  });
+}
+
 TEST(RunCache, LinksThatBreakLoseNoRead) {
   simulate(1, [] {
     CacheScene scene(4);

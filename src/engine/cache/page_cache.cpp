@@ -129,6 +129,7 @@ void PageCache::fetch(const Part& part, Page& page, Fetch& fetch) {
   fetch.bytes = request(part.object, fetch.span);
   if (!fetch.bytes) return;
   window_.noteAnswer(now() - sent);
+  store_delay_.note(now() - sent);
   kept_.keep(part.object, fetch.span.from, fetch.bytes);
 }
 

@@ -8,6 +8,7 @@
 
 #include "engine/cache/fetch_window.h"
 #include "engine/cache/kept_ranges.h"
+#include "engine/cache/lasting_delay.h"
 #include "store/store.h"
 #include "table/shared_reads.h"
 
@@ -21,6 +22,8 @@ class PageCache final : public SharedReads {
   std::optional<Bytes> read(const SegmentRead& read) override;
   bool holds(const SegmentRead& read) const { return kept_.holds(read.object, read.offset, read.size); }
   void keep(const std::string& object, ByteView bytes) { kept_.keep(object, 0, std::make_shared<const Bytes>(bytes)); }
+  // Of its requests, without their wait for a turn.
+  Duration storeDelay() const { return store_delay_.value(); }
 
  private:
   struct Span {
@@ -72,6 +75,7 @@ class PageCache final : public SharedReads {
   std::set<std::string> failed_;
   Instant rests_until_;
   FetchWindow window_;
+  LastingDelay store_delay_;
   Group fetching_;
 };
 

@@ -54,7 +54,7 @@ void ReadAnswerer::hear(std::vector<AskedRead> questions) {
   for (AskedRead& question : questions) {
     reads_.spawn([this, asked = std::move(question)] {
       const bool is_served = source_ != nullptr && asked.read.isValid();
-      Budget::Lease room = bytes_.take(is_served ? asked.read.size : 0);
+      Budget::Lease room = is_served ? bytes_.take(asked.read.size) : Budget::Lease();
       ReadAnswer answer{asked.number, is_served ? source_->read(asked.read) : std::nullopt};
       unsent_.emplace_back(std::move(answer), std::move(room));
       answered_.notifyAll();

@@ -34,7 +34,7 @@ class ReadAsker final : public SharedReads {
 
 class ReadAnswerer {
  public:
-  // Without `source`, all get nothing.
+  // A read that is not valid gets nothing, at once. Without `source`, all do.
   explicit ReadAnswerer(SharedReads* source) : source_(source) {}
 
   // It does not wait.

@@ -16,8 +16,9 @@ namespace {
 // Those with the lowest ids. Every job has a link to each.
 constexpr size_t kMostHomes = 64;
 constexpr Duration kLinkHeartbeat = kLinkSilence / 4;
-// A home is slow if a read has waited this much longer than so many times what it does at most others.
-constexpr Duration kSlowHome = 2s;
+// A home is slow if a read has waited, or its detour takes, this much longer than so many times what is usual.
+constexpr Duration kLongWait = 2s;
+constexpr Duration kLongDetour = 100ms;
 constexpr int kSlowHomeFactor = 4;
 // After a link has broken, or was given up. It doubles each time, and in the end the home is forgotten.
 constexpr Duration kFirstRest = 5s;
@@ -25,6 +26,7 @@ constexpr Duration kLongestRest = 10min;
 
 struct HomeMessage {
   std::vector<ReadAnswer> answers;
+  uint64_t store_delay_us = 0;
   Traffic traffic;  // for the asker to report, since a home may have no checkpoint that could
 };
 
@@ -95,10 +97,12 @@ std::shared_ptr<RunCache::Peer> RunCache::homeOf(const std::string& object) {
 }
 
 std::optional<Bytes> RunCache::readAt(Peer& peer, SharedReads& source, const SegmentRead& read) {
-  const auto since = peer.waiting.emplace(now(), &read);
+  peer.last_read = read;
+  peer.last_asked = now();
+  const auto since = peer.waiting_since.insert(now());
   const absl::Cleanup leave = [&] {
-    peer.delays.note(now() - since->first);
-    peer.waiting.erase(since);
+    peer.delays.note(now() - *since);
+    peer.waiting_since.erase(since);
   };
   return source.read(read);
 }
@@ -123,12 +127,14 @@ void RunCache::keepLink(const std::shared_ptr<Peer>& peer) {
 void RunCache::ask(Peer& peer, Link& link) {
   const absl::Cleanup unlink = [&] {
     peer.is_linked = false;
+    peer.round_trip = {};
     peer.asker.giveUp();
   };
   const auto hear = [&] {
     while (true) {
       auto message = decode<HomeMessage>(link.receive());
       noteTraffic(message.traffic);
+      peer.store_delay = message.store_delay_us * 1us;
       peer.asker.hear(std::move(message.answers));
       // Only now is it known to be no stranger.
       if (!std::exchange(peer.is_linked, true)) linked_.notifyAll();
@@ -137,34 +143,50 @@ void RunCache::ask(Peer& peer, Link& link) {
   const auto speak = [&] {
     while (true) link.send(encode(peer.asker.takeQuestions(kLinkHeartbeat)));
   };
+  const auto ping = [&] {
+    for (;; sleepFor(kHeartbeat)) {
+      if (!peer.isInUse()) continue;
+      const Instant sent = now();
+      peer.asker.read({});
+      peer.round_trip.note(now() - sent);
+    }
+  };
   tolerate(Fault::kUnavailable, [&] {
-    race({hear, speak, [&] {
+    race({hear, speak, ping, [&] {
             while (!isSlow(peer)) sleepFor(kHeartbeat);
           }});
   });
 }
 
-// A store that is slow for everybody must not be asked twice. The other homes may only be quick since they hold all
-// that is asked of them, so this job then tries one read itself.
-bool RunCache::isSlow(const Peer& peer) {
-  const auto lagsBehind = [&](Duration usual) { return peer.wait() > kSlowHome + kSlowHomeFactor * usual; };
-  if (!lagsBehind(trials_.value())) return false;
-  const auto delayAt = [](const Peer& other) { return std::max(other.wait(), other.delays.value()); };
-  std::vector<Duration> others{delayAt(self_)};
+Duration RunCache::medianBeside(const Peer& peer, const std::function<Duration(const Peer&)>& measure) const {
+  std::vector<Duration> others{measure(self_)};
   for (const auto& [id, other] : peers_) {
-    if (other->is_linked && other.get() != &peer) others.push_back(delayAt(*other));
+    if (other->is_linked && other.get() != &peer) others.push_back(measure(*other));
   }
   std::ranges::sort(others);
-  if (!lagsBehind(others[others.size() / 2]) || trying_.used() > 0) return false;
+  return others[others.size() / 2];
+}
+
+// A store that is slow for everybody must not be asked twice. The other homes may only seem quick since they hold all
+// that is asked of them, so this job then tries one read itself.
+bool RunCache::isSlow(const Peer& peer) {
+  const auto lagsBehind = [&](Duration usual_wait, Duration usual_detour) {
+    return peer.wait() > kLongWait + kSlowHomeFactor * usual_wait ||
+           peer.detour() > kLongDetour + kSlowHomeFactor * usual_detour;
+  };
+  if (!peer.isInUse() || trying_.used() > 0 || !lagsBehind(trials_.value(), trials_.value())) return false;
+  self_.store_delay = pages_.storeDelay();
+  const auto waitAt = [](const Peer& other) { return std::max(other.wait(), other.delays.value()); };
+  if (!lagsBehind(medianBeside(peer, waitAt), medianBeside(peer, &Peer::detour))) return false;
   const Budget::Lease turn = trying_.take();
   const Instant sent = now();
   try {
-    const SegmentRead oldest = *peer.waiting.begin()->second;
-    store_.getRange(oldest.object, oldest.offset, oldest.size);
+    const SegmentRead read = peer.last_read;
+    store_.getRange(read.object, read.offset, read.size);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a reader had better find that out soon
   }
   trials_.note(now() - sent);
-  return lagsBehind(trials_.value());
+  return lagsBehind(trials_.value(), trials_.value());
 }
 
 void RunCache::serve() {
@@ -178,7 +200,7 @@ void RunCache::answer(Link& link) {
         },
         [&] {
           for (Duration patience{};; patience = kLinkHeartbeat) {
-            HomeMessage message{answerer.takeAnswers(patience)};
+            HomeMessage message{answerer.takeAnswers(patience), static_cast<uint64_t>(pages_.storeDelay() / 1us)};
             if (!message.answers.empty()) message.traffic = takeTraffic();
             link.send(encode(message));
           }

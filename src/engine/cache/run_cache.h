@@ -4,6 +4,7 @@
 // keeps it for all. Jobs need not agree on that, since the worst outcome is a second read from the store.
 
 #include <map>
+#include <set>
 
 #include "base/fading_peak.h"
 #include "engine/cache/page_cache.h"
@@ -33,10 +34,17 @@ class RunCache final : public SharedReads {
     bool is_linked = false;
     bool is_dialled = false;
     Instant first_dial_ends;                             // readers wait for no other
-    std::multimap<Instant, const SegmentRead*> waiting;  // by when they were asked
+    std::multiset<Instant> waiting_since;
     FadingPeak delays{10s};
+    SegmentRead last_read;
+    Instant last_asked = Instant::min();
+    LastingDelay round_trip;
+    Duration store_delay{};  // as it has told
 
-    Duration wait() const { return waiting.empty() ? Duration() : now() - waiting.begin()->first; }
+    Duration wait() const { return waiting_since.empty() ? Duration() : now() - *waiting_since.begin(); }
+    // What a read of the store takes through it, with no queue there.
+    Duration detour() const { return round_trip.value() + store_delay; }
+    bool isInUse() const { return !waiting_since.empty() || last_asked > now() - 1s; }
   };
 
   std::shared_ptr<Peer> homeOf(const std::string& object);
@@ -44,6 +52,7 @@ class RunCache final : public SharedReads {
   static std::optional<Bytes> readAt(Peer& peer, SharedReads& source, const SegmentRead& read);
   void keepLink(const std::shared_ptr<Peer>& peer);
   void ask(Peer& peer, Link& link);
+  Duration medianBeside(const Peer& peer, const std::function<Duration(const Peer&)>& measure) const;
   bool isSlow(const Peer& peer);
   void serve();
   void answer(Link& link);
