@@ -24,10 +24,11 @@ struct CacheScene {
     struct Way final : ForwardingStore {
       using ForwardingStore::ForwardingStore;
       Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
-        sleepFor(delay);
+        sleepFor(delay + size * delay_of_page / kCachePage);
         return inner_.getRange(key, offset, size);
       }
       Duration delay{};
+      Duration delay_of_page{};
     };
 
     Job(CacheScene& scene, uint64_t room)
@@ -127,6 +128,15 @@ TEST(RunCache, SparseLookupsFetchOnlyTheirBytesAndThoseOnce) {
     CacheScene scene(3);
     parallelFor(3 * kCachedPages, 16, [&](size_t i) { scene.read(i % 3, i / 24, i / 3 % 8 * kCachePage + 100); });
     EXPECT_EQ(scene.store.bytes_read, kCachedPages * kSmallRead);
+  });
+}
+
+TEST(RunCache, BehindAThinLinkFewLookupsInAPageDoNotFetchIt) {
+  simulate(1, [] {
+    CacheScene scene(1);
+    scene.jobs[0].way.delay_of_page = 100ms;
+    parallelFor(5 * kCachedPages, 16, [&](size_t i) { scene.read(0, i / 40, i % 40 * (kCachePage / 5)); });
+    EXPECT_LT(scene.store.bytes_read, kCachedPages * kCachePage / 8);
   });
 }
 

@@ -10,6 +10,10 @@ constexpr uint64_t kPagesInMemory = 32;
 constexpr size_t kMostKnownPages = 128 * 1024;
 constexpr size_t kMostFailedObjects = 4096;
 constexpr size_t kMissesWorthAPage = 3;
+// A link is thin while none of several large reads has come within twice the time of a small one, and this much more.
+constexpr Duration kSlowPage = 50ms;
+constexpr size_t kLeastLargeAnswers = 3;
+constexpr size_t kMissesWorthASlowPage = 32;
 // A read of less than this share of a page is little, unless the page itself is as small.
 constexpr uint64_t kLittleShare = 4;
 // Of the pages that tell how dense the run's reading is.
@@ -93,7 +97,7 @@ std::shared_ptr<PageCache::Fetch> PageCache::joinFetch(const Part& part) {
     if (fetch->span.covers(part.wanted)) return fetch;
   }
   ++page.misses;
-  if (!page.fetches.empty() && !page.fetches.back()->is_sent) {
+  if (!page.fetches.empty() && !page.fetches.back()->is_sent && !isLinkThin()) {
     Span& span = page.fetches.back()->span;
     span = {std::min(span.from, part.wanted.from), std::max(span.to, part.wanted.to)};
     return page.fetches.back();
@@ -111,6 +115,7 @@ std::shared_ptr<PageCache::Fetch> PageCache::joinFetch(const Part& part) {
 // A night of few changes should read few bytes. But a run reads all that it has written, and if most pages have turned
 // out busy, so will the next. Such a guess is made once for each page, since the cache may be too small.
 bool PageCache::isWorthWhole(const Part& part, const Page& page, const Span& wanted) const {
+  if (isLinkThin()) return page.misses >= kMissesWorthASlowPage;
   if (page.misses >= kMissesWorthAPage || !isLittle(wanted, part.page)) return true;
   return !page.was_whole &&
          (part.object.starts_with(own_folder_) || 2 * busy_ > std::max(visited_, kLeastVisitedPages));
@@ -128,9 +133,22 @@ void PageCache::fetch(const Part& part, Page& page, Fetch& fetch) {
   const Instant sent = now();
   fetch.bytes = request(part.object, fetch.span);
   if (!fetch.bytes) return;
-  window_.noteAnswer(now() - sent);
-  store_delay_.note(now() - sent);
+  noteAnswer(fetch.span.size(), now() - sent);
   kept_.keep(part.object, fetch.span.from, fetch.bytes);
+}
+
+void PageCache::noteAnswer(uint64_t bytes, Duration delay) {
+  window_.noteAnswer(delay);
+  store_delay_.note(delay);
+  if (bytes * kLittleShare < page_bytes_) quickest_small_ = std::min(quickest_small_.value_or(delay), delay);
+  if (2 * bytes < page_bytes_) return;
+  quickest_large_ = std::min(quickest_large_, delay);
+  ++large_answers_;
+}
+
+// Then bytes are dear, and not requests.
+bool PageCache::isLinkThin() const {
+  return large_answers_ >= kLeastLargeAnswers && quickest_small_ && quickest_large_ > 2 * *quickest_small_ + kSlowPage;
 }
 
 // It reaches no verdict on an object, and does not wait for one.

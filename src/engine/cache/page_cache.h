@@ -61,6 +61,8 @@ class PageCache final : public SharedReads {
   std::shared_ptr<Fetch> joinFetch(const Part& part);
   bool isWorthWhole(const Part& part, const Page& page, const Span& wanted) const;
   void fetch(const Part& part, Page& page, Fetch& fetch);
+  void noteAnswer(uint64_t bytes, Duration delay);
+  bool isLinkThin() const;
   bool mayAsk(const std::string& object) const { return now() >= rests_until_ && !failed_.contains(object); }
   std::shared_ptr<const Bytes> request(const std::string& object, const Span& span);
 
@@ -76,6 +78,9 @@ class PageCache final : public SharedReads {
   Instant rests_until_;
   FetchWindow window_;
   LastingDelay store_delay_;
+  std::optional<Duration> quickest_small_;
+  Duration quickest_large_ = Duration::max();
+  size_t large_answers_ = 0;
   Group fetching_;
 };
 
