@@ -19,7 +19,8 @@ namespace {
 constexpr uint64_t kMostSpilledBytes = uint64_t{32} << 30;
 // On tmpfs the file counts towards a batch job's memory.
 constexpr uint64_t kMostSpilledBytesInMemory = 256 * kMiB;
-// A disk that leaves a call unanswered for so long is given up. Its machine would soon count as hung, and no job could end.
+// A disk that leaves a call unanswered for so long is given up. Its machine would soon count as hung, and no job could
+// end.
 constexpr Duration kLongestDiskCall = 10s;
 
 // Its calls block.

@@ -22,8 +22,8 @@ class SpillFile {
   virtual std::optional<Bytes> read(uint64_t position, uint64_t size) = 0;
 };
 
-// A temporary file, which is made by the first write. It grows only while three quarters of the space that was free then
-// are still free.
+// A temporary file, which is made by the first write. It grows only while three quarters of the space that was free
+// then are still free.
 std::unique_ptr<SpillFile> makeSpillFile();
 
 }  // namespace sheaf

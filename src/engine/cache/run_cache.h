@@ -33,7 +33,7 @@ class RunCache final : public SharedReads {
     ReadAsker asker;
     bool is_linked = false;
     bool is_dialled = false;
-    Instant first_dial_ends;                             // readers wait for no other
+    Instant first_dial_ends;  // readers wait for no other
     std::multiset<Instant> waiting_since;
     FadingPeak delays{10s};
     SegmentRead last_read;
