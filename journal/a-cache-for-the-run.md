@@ -26,7 +26,7 @@ The machine was crowded, so the seconds say little. The runs before also had a b
 | Where do the bytes lie? | At a home for each segment | A cache on each machine reads the catalog once for each. Sending each range of keys back to its machine does not serve ancestors, ranks or the guard, whose lookups are scattered. |
 | Who talks to a home? | The job, for all its walkers | Each walker would save a hop, but 16 times as many links would each have to find out that a home is dead. |
 | Which port? | The job's one port; a first byte tells the lead's callers from the cache's | A second one would be closed by the firewalls that sites have set up. |
-| Do written segments enter? | No, so all that it holds has come from the store in this run | It would spare a night about 150 reads, and a full run one pass. But a night's audit would no longer show that the store gives back what it was given. |
+| Do written segments enter? | None of the catalog; [scratch segments](the-cost-of-a-stage.md) came later | The catalog would spare a full run one pass. But a night's audit would no longer show that the store gives back what it was given. |
 | A merge's large reads? | They take what is there, and otherwise go to the store | Keeping them would write the catalog to the disk once for each pass. |
 | How many reads at the store? | 4 to 32 for each home, so that they take at most three times the least delay | 32 for each walker made queues of seconds. |
 
@@ -67,6 +67,8 @@ Half of the simulator's seeds have a cache, on disks that are small, stall and f
 |---|---|
 | A reader takes the cache's wrong bytes for damage | 3 of 100 seeds of `tally`, and `RunCache.WrongBytesFromItAreNoDamage` |
 | A read of the file ignores that its place has been given away | `RunCache.ADiskOfAnySizeGivesOnlyRightBytes` |
+
+A home hands its count of requests to the job that it answers, since it may have no checkpoint of its own. At first it did so for a ping too, and a lead lost its last requests to idle jobs. `test_stage_costs.py` showed that.
 
 ## What is left
 

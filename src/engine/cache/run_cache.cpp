@@ -201,7 +201,9 @@ void RunCache::answer(Link& link) {
         [&] {
           for (Duration patience{};; patience = kLinkHeartbeat) {
             HomeMessage message{answerer.takeAnswers(patience), static_cast<uint64_t>(pages_.storeDelay() / 1us)};
-            if (!message.answers.empty()) message.traffic = takeTraffic();
+            // One that only pings may have no checkpoint left either.
+            if (std::ranges::any_of(message.answers, [](const ReadAnswer& answer) { return answer.bytes.has_value(); }))
+              message.traffic = takeTraffic();
             link.send(encode(message));
           }
         }});
