@@ -39,11 +39,11 @@ The machine was crowded, so the seconds say little. The runs before also had a b
 | 1,000 | 586 | 224 | 13 | 104 |
 | 10,000 | 826 | 221 | 85 | 151 |
 
-That is right where a request costs a megabyte, and wrong behind a thin link. So a home also compares its quickest large read with its quickest small one. While the large one takes 50 ms more than twice the small, a page needs 32 misses. That was tried only on the virtual clock.
+That is right where a request costs a megabyte, and wrong behind a thin link. So a home also compares its quickest large read with its quickest small one. While the large one takes 50 ms more than twice the small, a page of an earlier run needs 32 misses. That was tried only on the virtual clock.
 
 ## It is safe to lose
 
-A reader that gets nothing, or bytes that do not open, reads the store, and only then the twin. Verifying a segment and writing a twin do not go through the cache.
+A reader that gets nothing, or bytes that do not open, reads the store, and only then the twin. Verifying a segment does not go through the cache, and cached bytes become a twin only once all are authenticated.
 
 One night each, on 2.5 million files with 1% changed:
 
@@ -73,7 +73,6 @@ A home hands its count of requests to the job that it answers, since it may have
 ## What is left
 
 - Pages are fetched when they are first wanted. A night that knows it is dense could fetch the names while it works on the objects.
-- A full run reads back what it has merged.
 - Uploads, and a merge's large reads, still make long queues at the store.
 - A home that comes or goes takes no pages along, so its share is read again.
 - The cache has not run on separate machines in these trials.

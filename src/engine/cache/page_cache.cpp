@@ -115,10 +115,10 @@ std::shared_ptr<PageCache::Fetch> PageCache::joinFetch(const Part& part) {
 // A night of few changes should read few bytes. But a run reads all that it has written, and if most pages have turned
 // out busy, so will the next. Such a guess is made once for each page, since the cache may be too small.
 bool PageCache::isWorthWhole(const Part& part, const Page& page, const Span& wanted) const {
+  if (!page.was_whole && part.object.starts_with(own_folder_)) return true;
   if (isLinkThin()) return page.misses >= kMissesWorthASlowPage;
   if (page.misses >= kMissesWorthAPage || !isLittle(wanted, part.page)) return true;
-  return !page.was_whole &&
-         (part.object.starts_with(own_folder_) || 2 * busy_ > std::max(visited_, kLeastVisitedPages));
+  return !page.was_whole && 2 * busy_ > std::max(visited_, kLeastVisitedPages);
 }
 
 void PageCache::fetch(const Part& part, Page& page, Fetch& fetch) {
