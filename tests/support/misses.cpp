@@ -23,7 +23,8 @@ void losePower(MemoryFilesystem& filesystem, size_t log, size_t durable) {
 SmallSweeps::SmallSweeps(uint64_t variant) {
   if (variant % 4 == 0) return;
   sweepShape() = {.rows_in_piece = 1 + variant % 3, .batch = 1 + variant / 4 % 2, .most_names = variant % 4};
-  if (variant % 5 < 2) sweepShape().longest_step = {};
+  if (variant % 5 < 3) sweepShape().longest_step = {};
+  sweepShape().batches_at_once = variant % 5 < 2 ? 1 : 2;
 }
 
 Misses::Misses(MemoryFilesystem& filesystem, uint64_t count) : filesystem_(filesystem) {

@@ -19,7 +19,6 @@ constexpr size_t kMostPieces = 512;
 constexpr uint64_t kMostHeldBytes = 4 * kMiB;
 // Neighbouring ids lie on one server, so a walker is at work on several stretches, and none may have all its calls.
 constexpr size_t kSweepsAtOnce = 12;
-constexpr size_t kBatchesAtOnce = 4;
 constexpr size_t kLeastCallsOfBatch = 16;
 
 uint64_t hashOfStatus(const Attributes& of) {
@@ -68,7 +67,7 @@ Task taskFor(const Pieces& pieces, size_t width) {
 }
 
 uint32_t callsOfBatch(const Walk& walk, size_t objects) {
-  const size_t most = std::max(kLeastCallsOfBatch, walk.source.info().width / (kSweepsAtOnce * kBatchesAtOnce));
+  const size_t most = std::max(kLeastCallsOfBatch, walk.source.info().width / (kSweepsAtOnce * sweepShape().batches_at_once));
   return walk.weighRequests(std::min(objects, most));
 }
 
@@ -356,7 +355,7 @@ class Sweeper {
     bool has_failed = false;
     const auto goesWell = [&] { return !has_failed && reviewed < sweepShape().batch; };
     const auto hasTime = [&] { return now() < ends && walk_.source.allows(WindDownSource::Calls::kAll); };
-    parallelFor(kBatchesAtOnce, kBatchesAtOnce, [&](size_t) {
+    parallelFor(sweepShape().batches_at_once, sweepShape().batches_at_once, [&](size_t) {
       do {
         const std::vector<Expected> batch = batches.next(step);
         if (batch.empty()) return;

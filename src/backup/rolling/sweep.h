@@ -21,6 +21,7 @@ struct SweepShape {
   // Of the objects table, for one step: worth its requests, and few enough that all walkers get some.
   uint64_t rows_in_piece = 65536;
   size_t batch = kBatchEntries;
+  size_t batches_at_once = 4;
   // One task compares no more of a directory. A larger one is left to large_directories.h, or in a stage to the walk.
   uint64_t most_names = 65536;
   Duration longest_step = 2s;  // it begins no batch after that
