@@ -57,8 +57,12 @@ void Excuses::check(const SnapshotInfo& info, const SnapshotRows& rows, const st
   };
   rescan_lacked_log_ =
       (filesystem_.metadata_server_down && info.proof == Proof::kRelisting) || (rescan_lacked_log_ && info.newest_time);
+  const bool was_in_doubt = std::exchange(is_in_doubt_, !doubts.empty());
   for (Note note : rows.notes) {
     const Lack lack = lackOf(note);
+    // While a doubt is open, a busy file without contents may be one that was dropped out of sight.
+    if (was_in_doubt && note.reason == Note::kBusy && rows.records.at(note.id).data == ObjectRecord::kMissing)
+      once_silenced_.insert(note.id);
     if (lack.why == Lack::kSkipped || lack.isPending()) continue;
     if (note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno && may_be_late) continue;
     if (lack.why == Lack::kUnproved && mayBeUnproved(info, note)) continue;
