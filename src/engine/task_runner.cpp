@@ -80,6 +80,8 @@ void TaskRunner::obey(WalkerOrder order) {
     report_at_ = now() + daemon_.setup.report_interval_ms * 1ms;
   }
   for (HeldTask& held : order.tasks) enqueue({std::move(held), true});
+  // There may be more where those came from, and long tasks leave no queue by which to tell.
+  fed_ |= order.tasks.size() > 1;
   share_ = order.share;
   output_.worker().windDown(order.limits.wind_down);
   winding_down_ = order.limits.wind_down != WindDown::kNone;

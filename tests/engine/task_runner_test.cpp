@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/driver.h"
+#include "base/retry.h"
 
 namespace sheaf {
 namespace {
@@ -14,9 +15,20 @@ constexpr Meter kQuick = meterOfServer(1);
 constexpr size_t kTasksOfEach = 200;
 constexpr size_t kLargeTaskBytes = 256 * kKiB;
 
+// What is written can be read back.
 struct DeafDaemon final : Stream {
-  size_t read(char* /*out*/, size_t /*capacity*/) override { return 0; }
-  void write(ByteView /*bytes*/) override {}
+  size_t read(char* out, size_t capacity) override {
+    const size_t size = written.copy(out, capacity, taken);
+    taken += size;
+    return size;
+  }
+  void write(ByteView bytes) override {
+    if (is_recording) written += bytes;
+  }
+
+  bool is_recording = false;
+  Bytes written;
+  size_t taken = 0;
 };
 
 struct Calls {
@@ -179,6 +191,32 @@ TEST(TaskRunner, OnlySoManyTasksWaitForAServerThatIsDown) {
   program.width = 8;
   runInTurn(program, {{}, shareOf(2), shareOf(2)});
   EXPECT_LE(program.answered.size(), 10 * program.width);
+}
+
+// Its job deals out a part of what it has at a time.
+TEST(TaskRunner, AWalkerWithRoomBesideItsLongTasksAsksForMoreOnce) {
+  runFibers(*makeVirtualDriver(1), [&] {
+    const std::unique_ptr<Store> store = makeMemoryStore();
+    Sealer sealer{{Bytes(32, 'k')}};
+    SegmentCache cache(*store, sealer);
+    Services services{randomName(), sealer, cache};
+    DeafDaemon stream;
+    stream.is_recording = true;
+    DaemonConnection daemon{FrameStream(stream), SharedBufferPool()};
+    Calling program;
+    program.slow_call = 24h;
+    TaskRunner runner(daemon, program, services, {});
+    WalkerOrder order;
+    for (uint64_t i = 0; i < 3; ++i) order.tasks.push_back({2 * i + 1, makeTask(0, Calls{kSlow})});
+    runner.obey(std::move(order));
+    race({[&] { runner.run(); }, [] { sleepFor(2s); }});
+    size_t requests = 0;
+    FrameStream frames(stream);
+    tolerate(Fault::kUnavailable, [&] {
+      while (true) requests += decode<WalkerMessage>(frames.receive().record).running_dry;
+    });
+    EXPECT_EQ(requests, 1);
+  });
 }
 
 }  // namespace

@@ -19,6 +19,8 @@ constexpr size_t kMostPieces = 512;
 constexpr uint64_t kMostHeldBytes = 4 * kMiB;
 // Neighbouring ids lie on one server, so a walker is at work on several stretches, and none may have all its calls.
 constexpr size_t kSweepsAtOnce = 12;
+// The store answers in turn. If all pieces were asked for at once, none would be whole before most were.
+constexpr size_t kOpenedAtOnce = 3;
 constexpr size_t kLeastCallsOfBatch = 16;
 
 uint64_t hashOfStatus(const Attributes& of) {
@@ -305,6 +307,9 @@ class Sweeper {
     const uint64_t times_full = times_full_;
     times_full_ += ++running_ >= kSweepsAtOnce;
     const absl::Cleanup end = [this] { --running_; };
+    std::unique_ptr<Batches> batches = pieces.are_small ? takeBegun(ranges[0]) : nullptr;
+    std::optional<Budget::Lease> turn;
+    if (!batches) turn = opening_.take();
     if (!pieces.are_small) {
       const std::vector<KeyRange> parts =
           walk_.catalog.objects.divide(ranges[0], sweepShape().rows_in_piece, kMostPieces, kIdBytes);
@@ -314,7 +319,8 @@ class Sweeper {
       }
       pieces = {parts, /*are_small=*/true};
     }
-    std::unique_ptr<Batches> batches = open(ranges[0]);
+    if (!batches) batches = std::make_unique<Batches>(walk_, ranges[0]);
+    turn.reset();
     if (is_salvaged || !checkSome(*batches, step)) {
       for (std::vector<Expected> batch; !(batch = batches->next(step)).empty();) spawnChecks(walk_, batch, step);
     }
@@ -337,11 +343,11 @@ class Sweeper {
  private:
   void spawn(const Pieces& pieces, Step& step) const { step.spawn(taskFor(pieces, walk_.source.info().width)); }
 
-  std::unique_ptr<Batches> open(const KeyRange& range) {
+  std::unique_ptr<Batches> takeBegun(const KeyRange& range) {
     const auto found = std::ranges::find_if(begun_, [&](const std::unique_ptr<Batches>& each) {
       return each->rest()->from == range.from && each->rest()->to == range.to;
     });
-    if (found == begun_.end()) return std::make_unique<Batches>(walk_, range);
+    if (found == begun_.end()) return nullptr;
     std::unique_ptr<Batches> batches = std::move(*found);
     begun_.erase(found);
     return batches;
@@ -376,6 +382,7 @@ class Sweeper {
   }
 
   Walk& walk_;
+  Budget opening_{kOpenedAtOnce};
   size_t running_ = 0;
   uint64_t times_full_ = 0;
   std::deque<std::unique_ptr<Batches>> begun_;  // for the next steps, which mostly run here
