@@ -1,5 +1,6 @@
-// What a night asks of the store for files that wait, and for changes during the run.
+// What a night asks of the store for files that wait and for changes during the run, and how it asks the source.
 
+#include "backup/catchup/tasks.h"
 #include "backup/fixture.h"
 #include "table/fixture.h"
 #include "table/segment_cache.h"
@@ -100,6 +101,43 @@ TEST(NightRequests, AKeptRecordGivesWayToALaterOne) {
     };
     backUp(site);
     EXPECT_FALSE(fails);
+  });
+}
+
+// Neighbouring ids lie on one server.
+TEST(NightRequests, TheRefreshBeginsAllOverTheIdsAndFillsAWalkerWithCalls) {
+  constexpr size_t kWidth = 3072;
+  constexpr uint64_t kFiles = 12000;
+  onSite(1, {.page_entries = 100'000, .width = kWidth}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    std::vector<ObjectId> files;
+    while (files.size() < kFiles) {
+      const ObjectId directory = makeFiles(filesystem, {kRoot, randomName()}, 100);
+      for (const auto& [name, id] : filesystem.find(directory)->children) files.push_back(id);
+    }
+    ForwardingProgram().run(site);
+    for (const ObjectId file : files) filesystem.chgrp(file);
+    sleepFor(1h);
+    size_t in_flight = 0;
+    size_t most_in_flight = 0;
+    filesystem.before_call = [&](std::string_view) {
+      most_in_flight = std::max(most_in_flight, ++in_flight);
+      sleepFor(1ms);
+      --in_flight;
+    };
+    struct Watch final : ForwardingProgram {
+      void advance(Stage& stage) override {
+        backup->advance(stage);
+        if (cursorOf(stage).row != "catch-up/objects" || stage.tasks.size() < 8) return;
+        for (const Task& task : std::span(stage.tasks).last(4)) {
+          const Bytes from = decode<Slice>(task.state).range.from;
+          quarters.insert(from.empty() ? 0 : 4 * keyId(from).low / (kFiles + kFiles / 50));
+        }
+      }
+      std::set<uint64_t> quarters;  // of the tasks that run first
+    } watch;
+    watch.run(site);
+    EXPECT_GE(watch.quarters.size(), 3);
+    EXPECT_GT(most_in_flight, kWidth / 2);
   });
 }
 

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <set>
 
+#include "base/spread.h"
+
 namespace sheaf {
 namespace {
 
@@ -15,8 +17,6 @@ constexpr double kLateness = 1.25;
 constexpr double kMostNights = 3;
 // A stretch with so many cuts inside has at least twice the usual size.
 constexpr ptrdiff_t kCutsToDivide = 3;
-// Multiples of the golden ratio: those that are least, modulo 2^32, are spread evenly.
-constexpr uint32_t kSpread = 0x9e3779b9;
 
 double secondsBetween(Time from, Time to) {
   return static_cast<double>(to.seconds - from.seconds) +
@@ -92,7 +92,7 @@ RescanSchedule::Share RescanSchedule::due(Duration period, Time now) const {
   // age.
   std::ranges::sort(share, {}, [&](uint32_t place) {
     const Time looked = stretches[place].looked;
-    return std::pair(looked > now ? Time{} : looked, place * kSpread);
+    return std::pair(looked > now ? Time{} : looked, spreadRank(place));
   });
   share.resize(
       std::max({countFor(pace.outstanding), std::min(overdue, countFor(kMostNights * kNight)), late(period, now)}));
@@ -177,7 +177,7 @@ RescanSchedule::Share RollingState::dueWithTries(Duration period, Time now) cons
 void RollingState::chooseByStatus(Duration period, Time now) {
   by_status = due;
   std::ranges::sort(by_status, std::greater(),
-                    [&](uint32_t place) { return std::pair(exact_looks[place], place * kSpread); });
+                    [&](uint32_t place) { return std::pair(exact_looks[place], spreadRank(place)); });
   // Each night takes its part of the exact looks, so that they do not all fall into one lap.
   by_status.resize(due.size() - due.size() / kLapsOfExactLook);
   std::erase_if(by_status, [&](uint32_t place) {
