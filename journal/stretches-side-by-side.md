@@ -47,4 +47,10 @@ The bucket adds 10 bits to the 32 of a name's hash. So among a million logged na
 
 The seeded nights and the simulator draw pieces of 1 to 3 rows, batches of 1 or 2, steps of one batch, and directories that are large from 2 to 4 names on.
 
+| Planted mistake | Seeded nights that fail | Seeds of the simulator |
+|---|---|---|
+| A step drops the rest of its piece | 12 of 100 | 8 of 500 |
+| A large directory's differences all count as logged | 5 of 100 | None of 600 |
+| A large directory's listing drops its later ranges | 50 of 200 take a logged change for a miss | None of 150: it only costs a second backup |
 
+**Wrong guess:** that small batches were enough. Four at once took all of a small stretch, so no seed left a rest, and 600 seeds passed with the first mistake. They now draw one or two.
