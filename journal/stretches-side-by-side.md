@@ -6,7 +6,7 @@
 - Each batch was a task that held what the catalog has of 512 objects. Those that waited were stored with every checkpoint.
 - Each night had a stage that looked for directories with over 65,536 names. If it found one, the walk listed, merged and compared it, in three more stages. They stood between the cuts and the late records, so they made more changes late.
 
-All figures are of the nights of `bench/network.py`, with 12.5 million files, `--greedy` and a store without a limit, on a very crowded machine. Trust the counts, and not the times.
+The figures of the next two parts are of the nights of `bench/network.py`, with 12.5 million files, `--greedy` and a store without a limit, on a very crowded machine. Trust the counts, and not the times.
 
 ## One place for a stretch
 
@@ -42,6 +42,32 @@ The bucket adds 10 bits to the 32 of a name's hash. So among a million logged na
 **By itself** this saves one stage in every night. In the night of the large directory it saves four, with the judging, which took 3.4 s of 23, or 9 s of 92 with the store's limit. Striking takes 0.05 s more.
 
 **The price.** A name that the log has missed in a large directory now takes a second backup, as in any other.
+
+## With the run's cache
+
+These are from the traces of default nights, with the store's limit. The machine was so crowded that one build took 28 to 37 s, so **none of these gains could be timed.**
+
+| What the trace showed | Cause | Change | Seen afterwards |
+|---|---|---|---|
+| Three of eight walkers had 7 to 9 stretches, and then none for 3 s. | A job deals out an eighth of what it has, and a walker asked for more only after it had had a queue. The old batches had always made one. | A walker with room asks again after any gift of several tasks. | No walker is idle before the last 3 s. |
+| The servers had no work until the fourth second. | The store answers in turn, and all 96 pieces were asked for at once. | A walker opens three at a time. | They begin about 1 s sooner. |
+| The refresh made 40,000 operations a second. | Its joins were dealt in the order of their keys, so all walkers came to one server together. And a batch of 128 weighed as much as 384 calls. | The joins are spread by the golden ratio, and a batch weighs what it has. | Up to 56,000, which is within the noise. In a test, a walker has over 1,536 calls in flight for 937. |
+| It asked the source almost nothing in its first 4 s, and waited 2 s for its last join. | A join took 8 MB, and captures follow it. | It takes 2 MB. The cache shares the pages at its ends. | JOINS |
+
+## What was not built
+
+A small stage now costs 0.2 to 0.3 s, which is 0.02 floors, and these would each save one.
+
+| Idea | Why not |
+|---|---|
+| A file that nobody contests gets its name in the first round of claims. | Among some thousand late changes a few are always contested, so the second round would stay. |
+| No second round of following if the first has only read files | The guard needs the records since those readings, and a first round nearly always looks up a successor too. |
+| Guard and tidy in one stage | A record that the guard puts would beat the erasure of a directory that has no name. |
+| Fold and write twins before the wait for the sweep | The check of the packs must follow that wait, and come before the fold. |
+| Strike beside the check of the packs; check and arbitrate few directories in one task | Both are sound. There was no time. |
+
+**What stands in the way.** The refresh of objects cannot end before the store has given their catalog and the sweep's names, about 8 s. Names, late changes and the seal take 9 to 15 s more, one after another, so under churn they end about when the sweep does.
+The sweep starts only once the lead has read every index of the objects, to cut the stretches: 0.7 s. Its servers have 14.3 s of work for the floor's 13.2, and about 3.5 s follow its end.
 
 ## Tests
 
