@@ -52,7 +52,7 @@ These are from the traces of default nights, with the store's limit. The machine
 | Three of eight walkers had 7 to 9 stretches, and then none for 3 s. | A job deals out an eighth of what it has, and a walker asked for more only after it had had a queue. The old batches had always made one. | A walker with room asks again after any gift of several tasks. | No walker is idle before the last 3 s. |
 | The servers had no work until the fourth second. | The store answers in turn, and all 96 pieces were asked for at once. | A walker opens three at a time. | They begin about 1 s sooner. |
 | The refresh made 40,000 operations a second. | Its joins were dealt in the order of their keys, so all walkers came to one server together. And a batch of 128 weighed as much as 384 calls. | The joins are spread by the golden ratio, and a batch weighs what it has. | Up to 56,000, which is within the noise. In a test, a walker has over 1,536 calls in flight for 937. |
-| It asked the source almost nothing in its first 4 s, and waited 2 s for its last join. | A join took 8 MB, and captures follow it. | It takes 2 MB. The cache shares the pages at its ends. | JOINS |
+| It asked the source almost nothing in its first 4 s, and waited 2 s for its last join. | A join took 8 MB, and captures follow it. | It takes 2 MB. The cache shares the pages at its ends. | The store is asked no more often: 971 reads for 994. |
 
 ## What was not built
 

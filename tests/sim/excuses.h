@@ -30,7 +30,7 @@ class Excuses {
   uint64_t rescan_began_ = 0;              // tonight, unless this night goes on with a rescan
   std::set<ObjectId> once_silenced_;       // since the last complete night
   bool rescan_lacked_log_ = false;         // on any of its nights
-  bool is_in_doubt_ = false;  // the last snapshot
+  bool is_in_doubt_ = false;               // the last snapshot
   std::set<Place> silent_names_;           // that have led to the server that is down tonight
 };
 

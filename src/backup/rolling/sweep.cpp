@@ -69,7 +69,8 @@ Task taskFor(const Pieces& pieces, size_t width) {
 }
 
 uint32_t callsOfBatch(const Walk& walk, size_t objects) {
-  const size_t most = std::max(kLeastCallsOfBatch, walk.source.info().width / (kSweepsAtOnce * sweepShape().batches_at_once));
+  const size_t most =
+      std::max(kLeastCallsOfBatch, walk.source.info().width / (kSweepsAtOnce * sweepShape().batches_at_once));
   return walk.weighRequests(std::min(objects, most));
 }
 
