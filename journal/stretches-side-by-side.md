@@ -54,6 +54,8 @@ These are from the traces of default nights, with the store's limit. The machine
 | The refresh made 40,000 operations a second. | Its joins were dealt in the order of their keys, so all walkers came to one server together. And a batch of 128 weighed as much as 384 calls. | The joins are spread by the golden ratio, and a batch weighs what it has. | Up to 56,000, which is within the noise. In a test, a walker has over 1,536 calls in flight for 937. |
 | It asked the source almost nothing in its first 4 s, and waited 2 s for its last join. | A join took 8 MB, and captures follow it. | It takes 2 MB. The cache shares the pages at its ends. | The store is asked no more often: 971 reads for 994. |
 
+**A false lead.** During the refresh the job's thread never slept, and the store was half idle. But that thread ran for 1.1 s of 7, and waited for a core in the rest. All reads pass through it, so a crowded machine stretches a night there.
+
 ## What was not built
 
 A small stage now costs 0.2 to 0.3 s, which is 0.02 floors, and these would each save one.
