@@ -13,13 +13,13 @@ The nights had a cause of their own. The benchmark shifts the calendar, and `Arr
 
 | Change | Its own gain | Its cost |
 |---|---|---|
-| A far server's delay may exceed its base by 0.6. It is *far* if the least round trip of a greeting, which takes no slot, is nine tenths of the least request's. Up to six tenths nothing changes. | On VMs the servers are 91 to 96% busy, for 84. | Users' p99 there is 1.3 to 2.8 times its own, for 1.2 to 1.9. Users who sit beside a quick server that is far from the run fare worse: 7.1 ms for 4.9 in virtual time. |
+| A far server's delay may exceed its base by 0.6. It is *far* if the least round trip of a greeting, which takes no slot, is nine tenths of the least request's. Up to six tenths nothing changes, nor for a server whose own part is 0.6 ms or more. | On VMs the servers are 91 to 96% busy, for 84. | Users' p99 there is 1.3 to 2.8 times its own, for 1.2 to 1.9. Users who sit beside a quick server that is far from the run fare worse: 7.1 ms for 4.9 in virtual time. |
 | A job whose requests take over three times as long as the nearest job's counts for that much less, both in the delay and where the window is shared out. | With 32 walkers behind 8 Mbit/s, a run makes 2,370 to 2,440 requests a second, for 780. Alone it makes 2,330. | None was seen. |
 | A window that the run hardly uses is not cut. | After 20 s of another's delays it is over 500, for 190 (virtual time). | It may be too wide when the work comes back. |
 | After a step of the calendar, no wait in the socket is assumed. | A night's first reading is 3.1 ms, for 0.09. | |
 | The start's haste counts by the share of walkers that wait. | None that one run could show: 95% busy either way. It is for lulls, in which a window had grown to four times its need. | |
 
-The controller has become no simpler: it has five more constants.
+The controller has become no simpler: it has seven more constants.
 
 ## On several machines
 
@@ -47,12 +47,13 @@ A whole backup of 24 million files walked for 49.2 s, against a floor of 41.5. I
 | Passing over the tasks of every server whose window is full | 92 to 93% for 95. |
 | Packets of 96 requests, for 32 | 95 to 96% for 95. |
 | An allowance in proportion to the way's part | Users of a slow server 3 to 6 ms from the run saw 6.0 times for 4.5 (virtual time). Hence the threshold. |
+| That threshold alone, as on the VMs | On real processes the same scene's way was 0.83 to 0.96 of a request, and users saw 3.7 to 5.1 times for 2.9 to 3.9. Five later greetings on each connection left it over 0.8. Hence the bound on the server's own part, which leaves servers of 0.15 ms as they were. |
 | Shallow dips, so that a window grows while it buys rate. That needs no greeting, and would serve mounts too. | Behind the relay 84% for 73. But in virtual time three runs together cost users 7.8 times for 2.1, and one through a mount 3.7 for 2.2. The commit is "Try shallow dips in place of an allowance for the way". |
 | Among stalls, steering by the quickest recent reading, since a standing queue would delay that too | In four such scenes in virtual time the share rose from 0.31–0.54 to 0.68–0.90. But each stall then releases a wide window at once: users waited 29 to 32 ms at the server, for 5 to 8, as under `--greedy`. The commit is "Try steering far windows by their quickest recent reading". |
 
 ## Tests
 
-`Window.AnEvenNetworkThatSlowsDownUnderLoadIsNotTakenForAQueue` had been an expected failure. Its model now also times a greeting. `Window.AnIdleServerKeepsItsWindow` fails without its rule.
+`Window.AnEvenNetworkThatSlowsDownUnderLoadIsNotTakenForAQueue` had been an expected failure. Its model now also times a greeting. `Window.AnIdleServerKeepsItsWindow` and `Window.ASlowServerGetsNoLongerQueueForBeingFar` fail without their rules.
 `Governor.FarMachinesNeitherHoldBackANearOneNorFloodTheServer` runs the real lead's governor on a seeded clock. It caught three planted mistakes: no weights, weights in the delay alone, and weights in the shares alone. The fault simulator has windows only of calls, so it draws neither the way nor the weights. They decide only the pace.
 
 ## What is left

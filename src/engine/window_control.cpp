@@ -22,6 +22,9 @@ constexpr double kLeastPartOfUnevenWork = 0.3;
 constexpr double kPartOfWay = 0.6;
 // The way's part of a request up to which a server is near, and from which it is far.
 constexpr std::pair kDistances{0.6, 0.9};
+// The rest of a request, in microseconds, up to which a server is quick, and from which it is slow. Few go in a packet
+// to a slow one.
+constexpr std::pair kOwnTimes{250.0, 600.0};
 // Beyond this factor over the base, a dip would not drain the queue.
 constexpr double kMostOverBase = 1.8;
 
@@ -136,7 +139,9 @@ double WindowControl::shortWait(DelayKind kind) const {
 
 // The delay that such a pace allows.
 double WindowControl::aimOf(DelayKind kind) const {
-  const double of_way = terms_.pace == Pace::kGentle ? 0 : kPartOfWay * placeIn(kDistances, least_.partOfWay());
+  const double own_us = static_cast<double>(least_.request_us) - static_cast<double>(least_.way_us);
+  const double far_and_quick = placeIn(kDistances, least_.partOfWay()) * (1 - placeIn(kOwnTimes, own_us));
+  const double of_way = terms_.pace == Pace::kGentle ? 0 : kPartOfWay * far_and_quick;
   return baseOf(kind) + std::max(shortWait(kind), of_way * baseOf(kind));
 }
 

@@ -33,6 +33,7 @@ struct Scene {
   Pace pace = Pace::kUsual;
   bool mounted = false;  // a call then makes three requests, and each waits as long again on its own machine
   bool has_counters = true;
+  bool greets = true;   // and so times the way
   Duration skew{};      // of each further machine's clock, after the lead has told it the time
   Duration lateness{};  // a starved server stands still for up to so long, again and again
   // Soon after the start and until then, requests take half as long again with no queue, as new directories do.
@@ -87,7 +88,7 @@ class Site {
         walker.end.notify = [] {};
         run.relay.add(walker.end);
         walker.throttle.shareWindows(std::vector<WindowShare>());
-        if (!scene_.mounted) walker.throttle.window(kServer).noteWay(scene_.network);
+        if (!scene_.mounted && scene_.greets) walker.throttle.window(kServer).noteWay(scene_.network);
         if (scene_.mounted && scene_.has_counters) walker.throttle.countBy([this] { return counters_; });
         fibers.spawn([&run, &walker] { report(run, walker); });
         for (size_t i = 0; i < 1 + scene_.wanted / scene_.walkers; ++i) fibers.spawn([this, &walker] { work(walker); });

@@ -93,6 +93,13 @@ TEST(Window, AnEvenNetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
   EXPECT_GT(play(scene).share, most * 2 / 3);
 }
 
+TEST(Window, ASlowServerGetsNoLongerQueueForBeingFar) {
+  Scene scene{.load = 0, .network = 10ms, .spells = INT64_MAX, .measured = 1s};
+  const double window = play(scene).window;
+  scene.greets = false;
+  EXPECT_EQ(window, play(scene).window);
+}
+
 // Idle servers, whose round trips all take 6 ms whatever their windows. After 4 s, the first one's dips show half of
 // that, as when the other windows' dips unload the network. Returns its window 10 s later, over that before.
 double partLeftByMisleadingDips(size_t servers) {
