@@ -19,7 +19,7 @@ The nights had a cause of their own. The benchmark shifts the calendar, and `Arr
 | After a step of the calendar, no wait in the socket is assumed. | A night's first reading is 3.1 ms, for 0.09. | |
 | The start's haste counts by the share of walkers that wait. | None that one run could show: 95% busy either way. It is for lulls, in which a window had grown to four times its need. | |
 
-The controller has become no simpler: it has seven more constants.
+The controller has become no simpler: it has eight more constants.
 
 ## On several machines
 
@@ -47,7 +47,7 @@ A whole backup of 24 million files walked for 49.2 s, against a floor of 41.5. I
 | Passing over the tasks of every server whose window is full | 92 to 93% for 95. |
 | Packets of 96 requests, for 32 | 95 to 96% for 95. |
 | An allowance in proportion to the way's part | Users of a slow server 3 to 6 ms from the run saw 6.0 times for 4.5 (virtual time). Hence the threshold. |
-| That threshold alone, as on the VMs | On real processes the same scene's way was 0.83 to 0.96 of a request, and users saw 3.7 to 5.1 times for 2.9 to 3.9. Five later greetings on each connection left it over 0.8. Hence the bound on the server's own part, which leaves servers of 0.15 ms as they were. |
+| That threshold alone, as on the VMs | On real processes the same scene's way was 0.83 to 0.96 of a request, and users saw 3.7 to 5.1 times for 2.9 to 3.9. Greetings in the crush of the start are slow, and the server's 1.5 ms seemed 0.3 to 1.0. With five later ones it was 0.9 to 1.0. Hence those, and the bound on the server's own part. Both came after the VMs, whose servers of 0.15 ms are under that bound. |
 | Shallow dips, so that a window grows while it buys rate. That needs no greeting, and would serve mounts too. | Behind the relay 84% for 73. But in virtual time three runs together cost users 7.8 times for 2.1, and one through a mount 3.7 for 2.2. The commit is "Try shallow dips in place of an allowance for the way". |
 | Among stalls, steering by the quickest recent reading, since a standing queue would delay that too | In four such scenes in virtual time the share rose from 0.31–0.54 to 0.68–0.90. But each stall then releases a wide window at once: users waited 29 to 32 ms at the server, for 5 to 8, as under `--greedy`. The commit is "Try steering far windows by their quickest recent reading". |
 
@@ -62,4 +62,5 @@ A whole backup of 24 million files walked for 49.2 s, against a floor of 41.5. I
 - **A network or server that stands still for half of the time** still keeps the windows small for seconds. The base follows by at most 0.3 a dip, because heavy users look the same.
 - **The queue is that of the packets.** Sending evenly would give both more rate and a shorter queue, but walkers that are short of CPU cannot keep such times.
 - **A server that is slower than the others gets a longer queue,** since the allowance is a part of its own base. That is the 3.4 above. A part of the median base is the next thing to try.
+- **Behind the relay, users as far away as the run are over their bound of 2.5 times.** With 8 walkers on four shared cores and servers of 3 slots, the servers were 92% busy and the users' p99 3.1 times its own. Before, that was 79% and 2.1 times.
 - The relay's figures come from a machine with a load of 40 to 190, where the benchmark's walk was bound by CPU. They need repeating on an idle one.

@@ -1,6 +1,7 @@
 #include "simfs/client/channel.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/prefetch.h"
 #include "base/retry.h"
@@ -27,6 +28,7 @@ constexpr int kSilentTicks = 10;
 // Then it is the connection that has died.
 constexpr int kSilentTicksOfTheLiving = 12 * kSilentTicks;
 constexpr Duration kProbePause = 100ms;
+constexpr std::array<Duration, 5> kPausesOfTimingTheWay{500ms, 500ms, 1s, 2s, 4s};
 constexpr uint32_t kLeastRefusals = 4;
 constexpr int kRefusalsInAWait = 8;
 
@@ -126,10 +128,7 @@ void Channel::converse() {
     stream = options_.network->connect(peer_.address);
     // A change that was given up must not land when a cut heals, long after others have finished its work.
     stream->dropUndeliveredOnClose();
-    if (window_ != nullptr) stream->timeArrivals();
-    const Instant greeted = now();
     const uint64_t life = greet(*stream, reader.emplace(*stream));
-    if (window_ != nullptr) window_->noteWay(now() - stream->lastWait() - greeted);
     if (peer_.filesystem != 0) options_.lives->note({peer_.server, life});
   });
   if (gave_up_waiting_) fail(Fault::kUnavailable, "it does not answer");
@@ -140,10 +139,19 @@ void Channel::converse() {
   const absl::Cleanup leave_window = [this] {
     if (window_ != nullptr) window_->noteLost(std::exchange(in_window_, 0));
   };
-  race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*stream, *reader); }, [this] { watch(); }});
+  // The first greeting falls into the crush of a run's start, so the way is timed again.
+  const auto time_way = [this] {
+    for (const Duration pause : kPausesOfTimingTheWay) {
+      sleepFor(pause);
+      if (window_ != nullptr && window_->limited()) isAlive();
+    }
+    Signal().wait();
+  };
+  race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*stream, *reader); }, [this] { watch(); }, time_way});
 }
 
 uint64_t Channel::greet(Stream& stream, MessageReader& reader) const {
+  if (window_ != nullptr) stream.timeArrivals();
   Bytes message;
   beginMessage(message);
   Encoder(message).put(Hello{.client = identity_});
@@ -151,6 +159,7 @@ uint64_t Channel::greet(Stream& stream, MessageReader& reader) const {
   const size_t second = beginMessage(message);
   Encoder(message).put(Plain<Op::kSync>{0});
   endMessage(message, second, 0, static_cast<uint8_t>(Op::kSync));
+  const Instant sent = now();
   stream.write(message);
   Header header;
   ByteView body;
@@ -161,6 +170,7 @@ uint64_t Channel::greet(Stream& stream, MessageReader& reader) const {
     fail(Fault::kUnavailable, "a server of another filesystem, or with another index, has its address");
   }
   while (!reader.next(header, body)) reader.fill();
+  if (window_ != nullptr) window_->noteWay(now() - stream.lastWait() - sent);
   Decoder in(body);
   in.get<SyncState>();
   return in.done() ? 0 : in.varint();
