@@ -68,7 +68,8 @@ A small stage now costs 0.2 to 0.3 s, which is 0.02 floors, and these would each
 | Fold and write twins before the wait for the sweep | The check of the packs must follow that wait, and come before the fold. |
 | Strike beside the check of the packs; check and arbitrate few directories in one task | Both are sound. There was no time. |
 
-**What stands in the way.** The refresh of objects cannot end before the store has given their catalog and the sweep's names, about 8 s. Names, late changes and the seal take 9 to 15 s more, one after another, so under churn they end about when the sweep does.
+**What stands in the way.** In one quieter run with default settings and all of that day's changes, the quiet night took 1.74 floors and the one under churn 1.91, and the judge agreed with both. The refresh of objects took the store's 8 s,
+and the seal then waited 5 and 4 s for the sweep. So saving stages would gain nothing there.
 The sweep starts only once the lead has read every index of the objects, to cut the stretches: 0.7 s. Its servers have 14.3 s of work for the floor's 13.2, and about 3.5 s follow its end.
 
 ## Tests
