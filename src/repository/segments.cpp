@@ -6,6 +6,7 @@
 #include "store/side_by_side.h"
 #include "table/lists.h"
 #include "table/roll.h"
+#include "table/segment_cache.h"
 
 namespace sheaf {
 namespace {
@@ -26,7 +27,11 @@ void completeSegments(Store& store, Sealer& sealer, const Snapshot& snapshot) {
     const uint64_t size = segment.objectSize();
     if (roll.shows(twinKey(segment.object), size) && roll.shows(segment.object, size)) return;
     const Budget::Lease turn = copies.take();
-    if (tolerate(Fault::kNotFound, [&] { completePair(store, segment.object, size); })) return;
+    // Damage to an older snapshot's segment must not cost this one all its other rows.
+    const auto check = [&](const Bytes& bytes) {
+      if (!writtenBy({segment}, snapshot.info.id).empty()) authenticate(store, sealer, segment, bytes);
+    };
+    if (tolerate(Fault::kNotFound, [&] { completePair(store, segment.object, size, check); })) return;
     fail(Fault::kDamaged,
          "{} is missing, so the run cannot become a snapshot. Run `sheaf abort` and `sheaf check`, then back up again",
          segment.object);

@@ -75,7 +75,7 @@ void warnOfTwin(const std::string& key) {
   warnUser(fmt::format("{} is missing or damaged, so its twin was read; `sheaf check --repair` mends it", key));
 }
 
-void completePair(Store& store, const std::string& key, uint64_t size) {
+void completePair(Store& store, const std::string& key, uint64_t size, const std::function<void(const Bytes&)>& check) {
   const std::string twin = twinKey(key);
   bool has_first = false;
   bool has_twin = false;
@@ -88,6 +88,7 @@ void completePair(Store& store, const std::string& key, uint64_t size) {
   if (!has_first && !has_twin) fail(Fault::kNotFound, "{} is missing", key);
   if (has_first == has_twin) return;
   const Bytes bytes = store.get(has_first ? key : twin);
+  if (check) check(bytes);
   const std::string& lost = has_first ? twin : key;
   if (!tolerate(Fault::kDamaged, [&] { store.put(lost, bytes); }))
     warnUser(fmt::format("{} is damaged, and cannot be replaced until the store's filesystem has been repaired", lost));

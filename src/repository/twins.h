@@ -29,7 +29,8 @@ void warnOfTwin(const std::string& key);
 // Whether the object is there, and has at least that size.
 bool isWhole(Store& store, const std::string& key, uint64_t size);
 // Writes whichever of the two is missing, or shorter than `size`, or warns that a bad medium is in the way. Throws
-// Error(kNotFound) if both are.
-void completePair(Store& store, const std::string& key, uint64_t size = 0);
+// Error(kNotFound) if both are. `check` sees the bytes before they are copied.
+void completePair(Store& store, const std::string& key, uint64_t size = 0,
+                  const std::function<void(const Bytes&)>& check = {});
 
 }  // namespace sheaf

@@ -97,6 +97,36 @@ TEST(EndOfWalk, TheAuditReadsWhatIsStoredAndMakesNoTwinOfWhatIsDamaged) {
   });
 }
 
+// Nothing need read it from the store again: the audit may have had it from the run's cache, hours ago.
+TEST(EndOfWalk, ANightsSegmentThatRotsBeforeItHasItsTwinIsNotPublished) {
+  for (const size_t list_length : {4, 256}) {  // a stage writes the twins, or the lead
+    onSite(1, {.logged = true}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const SmallTables small({.segment_bytes = 1024, .list_length = list_length});
+      grow(filesystem, 20);
+      backUp(site);
+      makeFiles(filesystem, {kRoot, "new"}, 200);
+      std::string damaged;
+      site.before_planning = [&](Stage& stage, Services& services) {
+        if (!damaged.empty() || stage.state.empty() || decode<BackupState>(stage.state).cursor.row != "seal/packs")
+          return;
+        const Table own = writtenBy(stage.tables.at(kNamesTable), services.run);
+        forEachObject(*site.store, services.sealer, own, [&](const Segment& each) {
+          if (!each.isList() && !writtenBy({each}, services.run).empty()) damaged = each.object;
+        });
+        Bytes bytes = site.store->get(damaged);
+        bytes[40] ^= 1;
+        site.store->remove({damaged});
+        site.store->put(damaged, bytes);
+      };
+      const Error error = errorOf([&] { site.backUp(); });
+      EXPECT_THAT(error.what(), testing::StartsWith(damaged));
+      EXPECT_THAT(listKeys(*site.store, twinKey(stored::kSegments.folder())),
+                  testing::Not(testing::Contains(twinKey(damaged))));
+      EXPECT_EQ(site.repository.snapshots().size(), 1);
+    });
+  }
+}
+
 TEST(EndOfWalk, WhatChangedMeanwhileIsNotLookedUpInTheCatalog) {
   onSite(1, {.logged = true}, [](MemorySite& site, MemoryFilesystem& filesystem) {
     const SmallTables small({.segment_bytes = 32 * kKiB});

@@ -48,7 +48,7 @@ void writeTwins(BackupContext& context, const Table& entries, Step& step) {
   Store& store = context.repository.store();
   parallelFor(entries.size(), kTwinsInTask, [&](size_t i) {
     const std::string& key = entries[i].object;
-    const auto copy = [&] { store.put(twinKey(key), store.getRange(key, 0, entries[i].objectSize())); };
+    const auto copy = [&] { store.put(twinKey(key), fetchSound(context.services.cache, entries[i])); };
     if (!tolerateBadObject(copy) || !entries[i].isList()) return;
     const Table own = writtenBy(readList(store, context.repository.sealer(), entries[i]), context.services.run);
     for (Task& task : tasksFor(own, context.source.info().width)) step.spawn(std::move(task));
