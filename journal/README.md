@@ -36,9 +36,6 @@ written. The [manual](../docs/README.md) tells how they stand today, and [some w
 - **Claims on evidence:** [lineage](lineage.md), [one plan for forget](one-plan-for-forget.md), [what pending owes](what-pending-owes.md), [the saved way](the-saved-way.md), [trails of erasures](trails-of-erasures.md), [sifted pulls](sifted-pulls.md), [vanished projects](vanished-projects.md), [checks that changed for 0.6.0](checks-that-changed-for-0.6.0.md), [the cost of 0.6.0](cost-of-0.6.0.md), [a witness for open rights](a-witness-for-open-rights.md)
 - **Rules in place of guards:** [true rights, and one guard](true-rights-and-one-guard.md), [judges without `closed`](judges-without-closed.md), [all machines map ids alike](all-machines-map-ids-alike.md), [what moves beneath a mount has left](what-moves-beneath-a-mount-has-left.md), [names behind a dead server](bugs/engine/names-behind-a-dead-server.md), [unlisted attributes](unlisted-attributes.md), [limits without a fix](limits-without-a-fix.md), [checks that changed for 0.7.0](checks-that-changed-for-0.7.0.md)
 - **The night at its floor:** [errands](errands.md), [the sweep beside the night](the-sweep-beside-the-night.md), [a second backup for misses](a-second-backup-for-misses.md), [joins plan their reads](joins-plan-their-reads.md), [the end of a first walk](the-end-of-a-first-walk.md), [a run's fixed costs](fixed-costs.md), [the swinging window](the-swinging-window.md), [all of it measured](the-night-measured-for-0.7.0.md), [where the time goes](where-the-time-goes.md), [merges that the run waits for](merges-that-the-run-waits-for.md), [requests of a large night](requests-of-a-large-night.md), [wake ups and idle cores](wake-ups-and-idle-cores.md)
-- **Across a network:** [a benchmark with a network](a-benchmark-with-a-network.md), [the way to a server](the-way-to-a-server.md), [stretches side by side](stretches-side-by-side.md), [the cost of a stage](the-cost-of-a-stage.md)
-- **Across a network:** [a benchmark with a network](a-benchmark-with-a-network.md), [the passes after a walk](the-passes-after-a-walk.md), [the way to a server](the-way-to-a-server.md), [stretches side by side](stretches-side-by-side.md)
-- **The night at its floor:** [errands](errands.md), [the sweep beside the night](the-sweep-beside-the-night.md), [a second backup for misses](a-second-backup-for-misses.md), [joins plan their reads](joins-plan-their-reads.md), [the end of a first walk](the-end-of-a-first-walk.md), [a run's fixed costs](fixed-costs.md), [the swinging window](the-swinging-window.md), [all of it measured](the-night-measured-for-0.7.0.md), [where the time goes](where-the-time-goes.md), [merges that the run waits for](merges-that-the-run-waits-for.md), [requests of a large night](requests-of-a-large-night.md), [a cache for the run](a-cache-for-the-run.md), [wake ups and idle cores](wake-ups-and-idle-cores.md)
-- **Across a network:** [a benchmark with a network](a-benchmark-with-a-network.md), [the way to a server](the-way-to-a-server.md), [stretches side by side](stretches-side-by-side.md)
+- **Across a network:** [a benchmark with a network](a-benchmark-with-a-network.md), [the way to a server](the-way-to-a-server.md), [a cache for the run](a-cache-for-the-run.md), [the cost of a stage](the-cost-of-a-stage.md), [the passes after a walk](the-passes-after-a-walk.md), [stretches side by side](stretches-side-by-side.md), [all of it at full size](the-speed-at-full-size.md)
 - **The filesystems that sites run:** [asking which files are open](open-files-command.md), [long logs](long-logs.md), [looks by status](looks-by-status.md), [snapshots of CephFS](cephfs-snapshots.md), [changes by rctime](changes-by-rctime.md), [when a lost file counts as deleted](when-a-lost-file-counts-as-deleted.md), [settling between close backups](settling-between-close-backups.md)
 - **The code and its packages:** [the manual](the-manual.md), [usual words](usual-words.md), [a shorter manual](a-shorter-manual.md), [layout](layout.md), [reshaping backup](reshaping-backup.md), [parts and their tables](parts-and-their-tables.md), [portable package](portable-package.md), [older kernels](older-kernels.md)
