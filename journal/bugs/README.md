@@ -253,6 +253,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A part that was sent twice left a hollow bundle, under `complete`](stores/a-part-without-an-answer.md)
 - [A balancer sent a part twice, and the night was `complete`](stores/a-balancer-sent-a-part-twice.md)
 - [A night was `complete` with a segment whose two copies were both damaged](stores/a-rotten-segment-got-a-rotten-twin.md)
+- [A test's night read a segment only by chance](stores/a-test-that-read-only-by-chance.md)
 - [A probe left its upload open](stores/a-probe-left-its-upload-open.md)
 - [A part that was sent again lost its object](stores/a-repeated-part-deleted-the-first.md)
 - [A second completion, or an abort, freed a bundle's bytes](stores/a-second-completion-freed-a-bundle.md)

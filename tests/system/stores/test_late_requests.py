@@ -43,6 +43,8 @@ def test_a_night_leaves_a_late_request_behind(site, tmp_path, clock, pattern, is
     """It lands after the night has ended, and changes nothing."""
     new = CONTENTS[::-1]
     repo, [proxy] = site()
+    for number in range(200):  # too many rows for the manifest, so the night must read a segment
+        write(tmp_path / f"tree/{number}", b"")
     repo.backup(tmp_path / "tree", *SMALL)
     write(tmp_path / "tree/new", new)
     held, ended, start = [], threading.Event(), len(proxy.requests)
