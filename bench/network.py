@@ -165,7 +165,7 @@ def network_users(bench: Bench) -> Figures:
         wait_until(lambda: len(backup.lines("checkpoint")) > 3, "the walk")
         beside = {name: site.users_p99(*load) for name, load in loads.items()}
         assert backup.running()
-    return {name: beside[name] / alone[name] for name in loads}
+    return {name: beside[name] / alone[name] for name in loads} | {f"{name}_alone_us": alone[name] for name in loads}
 
 
 def few_changes(bench: Bench) -> Figures:

@@ -46,3 +46,39 @@ Each server lies behind a delaying path of its own (`bench/far_servers.cpp`), an
 - It has one job. What 20 machines cost in dealing, stealing and small layers does not show.
 - Its network costs no CPU for a packet. On the virtual machines, sending took as much as Sheaf's own code.
 - With fewer files the store gets fewer requests a second, so a run's fixed requests weigh more: at a fifth of the size, aed4900d took 5.4, 7.3 and 10.2 floors. Compare only at one size.
+
+## Before and after
+
+aed4900d and ddf9a918 took turns on an idle machine of 32 cores, with a new seed for each run. The script was the trial's own, from which `bench/network.py` was written. The judge agreed with all 18 snapshots.
+
+| Run | Seconds before | After | Floors, median | Store reads | Other requests | CPU, s |
+|---|---|---|---|---|---|---|
+| Full | 274, 157, 153 | 58.8, 58.9, 60.4 | 4.85 → **1.82** | 13,300 → 2,020 | 4,270 → 2,610 | 290 → 190 |
+| Quiet night | 63.8, 63.4, 60.7 | 23.8, 23.8, 24.6 | 4.79 → **1.80** | 4,430 → 970 | 460 → 250 | 55 → 33 |
+| Night under churn | 85.8, 92.0, 87.8 | 24.0, 23.8, 24.0 | 6.64 → **1.82** | 6,180 → 980 | 750 → 260 | 56 → 32 |
+
+The bounds were 2, 3 and 4 floors, and the goals 1.25, 1.5 and 2. Only the last goal is met. Other users [pay for a part of it](bugs/engine/users-beside-a-quick-server.md). Each change's own gain is in its entry, mostly as counts, since those were taken on a crowded machine.
+
+| Median seconds | Full: before | After | Night under churn: before | After |
+|---|---|---|---|---|
+| The walk | 96 | 39 | | |
+| Thinning and flattening | 16 | 4 to 5 | | |
+| Changed objects | 3.7 | 1.3 | 22 | 8.2 |
+| Following and ranking | Over 6 | Under 1 | 23 | Under 1 |
+| The audit | 7.6 | 4.2 | 5.6 | Under 0.5 |
+| Waiting for the rolling rescan | | | 0 | 4.2 |
+| Planning | 6.5 | 1.4 | 6.7 | 2.2 |
+| Concluding | | 1.8 | | 2.0 |
+
+**What stands in the way.** The walk is at 1.2 floors, and the 20 s after it use no source. In a night the servers work for 14.5 s of 24. About 2 s pass before the rolling rescan starts, and 3 to 4 after it, in round trips that each depend on the last.
+
+### With near servers and a directory
+
+Against 184e464, with 12 million tiny files, all in memory, in turn on 32 idle cores:
+
+| Seconds | 184e464 | Now | Ratio | Bound |
+|---|---|---|---|---|
+| Full | 11.5, 11.7, 11.5 | 13.4, 12.7, 12.7 | **1.10** | 1 |
+| Night of 1% | 1.10, 1.06, 0.99 | 1.05, 1.01, 1.04 | 0.98 | 1.3 |
+
+The full backup misses its bound. Its walk takes 9.9 s, the merge 1.0, the audit with the twins 0.9 and the sums 0.4; with `--greedy` the walk takes 9.2. On a crowded host, at 11920220, the ratios had been 1.03 and 1.65, within ranges of a factor of two. A backup of a copy of `/usr/share` there took 0.83 times as long, where the bound is 1.2.

@@ -33,7 +33,7 @@ ddf9a918. The source and the store are those of the week: 16 machines with 32 me
 | The night's reads | 1.24 million; 108 GB | About 80,000; 76 GB | 100 GB |
 | Largest process, MiB: full; night | 550; 446 | 481; 674 | 1,024 |
 
-Both were `complete`, with one lead throughout. The judge agreed with both, in 31 parts. It compared the bytes of only a handful of files. The full run is inside its bound by less than two runs would differ.
+Both were `complete`, with one lead throughout. The judge agreed with both, in 31 parts. It compared the bytes of only 5 files of the first, and about 210 of the second. The full run is inside its bound by less than two runs would differ.
 
 ### The full backup
 
@@ -144,7 +144,7 @@ The cores are now 80% busy while the objects are refreshed, where the store's re
 | Three times beside the rest of the walk, with the servers over 90% busy | 25 to 31 | 58 to 62 |
 
 So the slowest 1% took 1.5 to 1.6 times as long in three samples, and 12 times in one. During that one, Sheaf's own slowest 1% took 36 ms at the same servers, so we suspect the users' machine of two cores. That was not shown.
-The first row's 39 ms is mostly that machine too, which flatters the ratio. **The median user waited seven to nine times as long.** Sheaf's own median was 21 ms, and 18 in the week, so that is not new. With 128 walkers the queue is longer than the windows mean it to be; why was not traced.
+The first row flatters the ratio: from an idle machine of Sheaf's, without a run, the slowest 1% later took 15 and 29 ms. Against those it is 2 to 4 times, where the bound is 2.5. **The median user waited seven to nine times as long.** Sheaf's own median was 21 ms, and 18 in the week, so that is not new. With 128 walkers the queue is longer than the windows mean it to be; why was not traced.
 
 ## What stands in the way
 
@@ -160,3 +160,5 @@ The first row's 39 ms is mostly that machine too, which flatters the ratio. **Th
 | The rolling rescan | 100 s with the servers 55% busy. It has a third more requests than the floor, and its last 15 s use few servers. | |
 
 From 90% of the machines to the last is 3% of the full run, and 12% of the night.
+
+This cluster cost 155 core-hours.

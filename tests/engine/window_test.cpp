@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -91,6 +92,20 @@ TEST(Window, AnEvenNetworkThatSlowsDownUnderLoadIsNotTakenForAQueue) {
   const double most = play(scene).share;
   scene.pace = Pace::kUsual;
   EXPECT_GT(play(scene).share, most * 2 / 3);
+}
+
+// Open: journal/bugs/engine/users-beside-a-quick-server.md.
+TEST(Window, UsersBesideAQuickServerHardlyNoticeAFarRun) {
+  const Scene scene{.wanted = 1024,
+                    .load = 0.1,
+                    .slots = 6,
+                    .service = 150us,
+                    .network = 3ms,
+                    .spells = INT64_MAX,
+                    .warm_up = 2s,
+                    .measured = 1s};
+  const double times_as_long = harm(scene, play(scene));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(times_as_long, 2.5), "times_as_long");
 }
 
 TEST(Window, ASlowServerGetsNoLongerQueueForBeingFar) {
