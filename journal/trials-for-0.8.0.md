@@ -32,3 +32,25 @@ Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from tri
 - A wholly frozen FUSE source gave no snapshot with a deadline of 100 s, also before these fixes.
 - By reading: a further backup that starts late gives its list command only half of what is left. With under an eighth of the night left there is none, and no word of that. An outage as it opens may repeat `--full`. A busy file that is made anew each day loses its count on a pending night.
 - Of the checks that failed on 0.7.0, only the false gap is traced. Left are one seed of the background tasks with a lost ledger, the guest's count, the judge's excuses, a vault that refused every pull, and one failure with a hung source.
+
+## After the work on speed
+
+On f17cc196 and a crowded machine:
+
+| Trial | Result |
+|---|---|
+| The fault simulator, new seeds | 5,000 of `nights` and 2,000 of `tally` passed. |
+| The scripts of all earlier trials | Those that had passed still did, but for two. One was stopped by stale semaphores of faketime, and passed without them. One compares a deep restore's CPU time, and fails on a crowded machine as before. |
+| `/usr`, and simfs under churn, by the README's commands | Full backups and nights passed, and both restores equalled their sources. One walker was replaced as stuck in the 12 GB of `/usr`. |
+| Five storms on S3, seeds 9101 to 9105 | Four records held. |
+
+**Storm 9104 did not hold.** None of its four finds is traced, and no storm had been run since 0.7.0.
+
+| Find | What we suspect |
+|---|---|
+| `restore --overwrite` through the mount replaced a user's edit, the third after the restore began. | [The first second](bugs/restores/writes-close-to-a-restores-steps.md) on a filesystem that tells only whole seconds. The record has no time for the edit. |
+| A watcher found a staging folder inside a project that was in sight, and stopped when a file of it went. | A restore to a mount stages small files there. Whether it may is not settled. |
+| `erase` exited with 1, since "the ledger cannot show that no backup is open". It erased nothing. | Another source's backup was changing the ledger, just after a job had been killed. |
+| A backup that started in an outage gave up after 12 s with exit code 4, as it published. | |
+
+Two tests failed once each in eight shaken runs. One showed [a restore that never ended](bugs/restores/mounted-anew-between-stages.md). A tester of the new code found [a false success](bugs/stores/a-rotten-segment-got-a-rotten-twin.md), and a cache whose frozen disk held a backup for ever. All are mended.

@@ -83,6 +83,7 @@ void completePair(Store& store, const std::string& key, uint64_t size, const std
     askAtOnce({[&] { has_first = isWhole(store, key, size); }, [&] { has_twin = isWhole(store, twin, size); }});
   } catch (const Error& error) {
     if (error.fault() != Fault::kUnreadable || !(has_first || isWhole(store, twin, size))) throw;
+    if (check) check(store.get(has_first ? key : twin));
     return warnUser(error.what());
   }
   if (!has_first && !has_twin) fail(Fault::kNotFound, "{} is missing", key);

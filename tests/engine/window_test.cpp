@@ -106,6 +106,7 @@ TEST(Window, UsersBesideAQuickServerHardlyNoticeAFarRun) {
                     .measured = 1s};
   const double times_as_long = harm(scene, play(scene));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(times_as_long, 2.5), "times_as_long");
+  EXPECT_LT(times_as_long, 35);
 }
 
 TEST(Window, ASlowServerGetsNoLongerQueueForBeingFar) {

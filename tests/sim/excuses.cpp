@@ -58,11 +58,12 @@ void Excuses::check(const SnapshotInfo& info, const SnapshotRows& rows, const st
   rescan_lacked_log_ =
       (filesystem_.metadata_server_down && info.proof == Proof::kRelisting) || (rescan_lacked_log_ && info.newest_time);
   const bool was_in_doubt = std::exchange(is_in_doubt_, !doubts.empty());
+  if (info.verdict != Verdict::kIncomplete) busy_in_doubt_.clear();
   for (Note note : rows.notes) {
     const Lack lack = lackOf(note);
     // While a doubt is open, a busy file without contents may be one that was dropped out of sight.
     if (was_in_doubt && note.reason == Note::kBusy && rows.records.at(note.id).data == ObjectRecord::kMissing)
-      once_silenced_.insert(note.id);
+      busy_in_doubt_.insert(note.id);
     if (lack.why == Lack::kSkipped || lack.isPending()) continue;
     if (note.reason == Note::kUnproved && note.error == Note::kLateRescanErrno && may_be_late) continue;
     if (lack.why == Lack::kUnproved && mayBeUnproved(info, note)) continue;
@@ -93,8 +94,9 @@ void Excuses::check(const SnapshotInfo& info, const SnapshotRows& rows, const st
   for (const auto& [id, night] : silenced_) once_silenced_.insert(id);
   // No error comes back once a snapshot has been without it.
   std::erase_if(silenced_, [&](const auto& failed) { return !blamed.contains(failed.first); });
+  const auto isExcused = [&](ObjectId id) { return once_silenced_.contains(id) || busy_in_doubt_.contains(id); };
   for (const Doubt& doubt : doubts) {
-    if (doubt.anywhere || !std::ranges::includes(once_silenced_, doubt.places))
+    if (doubt.anywhere || !std::ranges::all_of(doubt.places, isExcused))
       fail(Fault::kFailed, "the snapshot has a blind place that was not unreadable");
   }
 }

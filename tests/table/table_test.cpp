@@ -136,9 +136,9 @@ Table writeLarge(Model& model, uint64_t rows) {
 TEST(Table, ReadsLittleForOneKeyAndMuchAtOnceForMany) {
   simulate(1, [] {
     Model model(1);
-    constexpr uint64_t kRows = 400000;
+    constexpr uint64_t kRows = 440000;
     const Table table = writeLarge(model, kRows);
-    ASSERT_EQ(table.size(), 5);
+    ASSERT_EQ(table.size(), 6);
     EXPECT_EQ(overlapDepth(table), 1);
     WatchedStore& store = model.store;
     store.request_cost = kMiB;

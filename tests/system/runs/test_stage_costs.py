@@ -78,9 +78,8 @@ def test_the_stages_of_a_backup_sum_to_what_the_store_was_asked(proxied, simfs_u
         audit = stages["seal/audit"]
         # A first backup's audit writes the twins of its catalog.
         is_first = row == "walk/tree"
-        # A night's audit finds what it reads in the run's cache.
-        reader = audit if is_first else counted
-        assert reader["read_bytes"] > 10 * (audit["written_bytes"] - (twins if is_first else 0))
+        # A night's audit writes only its plan and checkpoints.
+        assert audit["written_bytes"] < (twins + audit["read_bytes"] / 10 if is_first else 32 << 10)
         assert stages["seal/audit" if is_first else "concluding"]["written_bytes"] > twins * least_share > 0
 
 
