@@ -54,3 +54,5 @@ On f17cc196 and a crowded machine:
 | A backup that started in an outage gave up after 12 s with exit code 4, as it published. | |
 
 Two tests failed once each in eight shaken runs. One showed [a restore that never ended](bugs/restores/mounted-anew-between-stages.md). A tester of the new code found [a false success](bugs/stores/a-rotten-segment-got-a-rotten-twin.md), and a cache whose frozen disk held a backup for ever. All are mended.
+
+All tests of stores and runs were shaken twice. Two of `test_completions.py` failed, in 7 of 24 further runs, and in 10 of 24 on aed4900d. They allowed no abort of any upload, but a job that lags gives up its own. In all 17 failures no command had aborted another's. Leaving checkpoints out was not enough, so they now ask for the very upload that is to be spared.
