@@ -82,3 +82,14 @@ Against 184e464, with 12 million tiny files, all in memory, in turn on 32 idle c
 | Night of 1% | 1.10, 1.06, 0.99 | 1.05, 1.01, 1.04 | 0.98 | 1.3 |
 
 The full backup misses its bound. Its walk takes 9.9 s, the merge 1.0, the audit with the twins 0.9 and the sums 0.4; with `--greedy` the walk takes 9.2. On a crowded host, at 11920220, the ratios had been 1.03 and 1.65, within ranges of a factor of two. A backup of a copy of `/usr/share` there took 0.83 times as long, where the bound is 1.2.
+
+A third series, at 312b8d2a on a host that was not quite idle, took 15.9, 15.8 and 13.2 s for 11.5, 14.4 and 12.5: a ratio of 1.26. Its night had 1.01, and the copy of `/usr/share` 1.13. Three steps without a bound were slower too, and are not traced: that copy's night 1.4 times, its restore 1.2, and the judge 1.8.
+
+### On the old benchmark's site
+
+| Floors, three runs in turn | aed4900d | 312b8d2a |
+|---|---|---|
+| Full | 1.40, 1.39, 1.40 | 1.29, 1.66, 1.30 |
+| Night | 1.31, 1.86, 1.30 | 1.28, 1.28, 1.30 |
+
+The host was crowded in the second round.
