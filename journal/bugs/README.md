@@ -418,6 +418,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Copies, vaults and locks
 
+- [A capped `copy` never gained in short windows](copies/a-capped-copy-never-gained.md)
 - [A copy kept building on a rotten segment](copies/a-copy-built-on-a-rotten-segment.md)
 - [A copy published on an old seal](copies/a-copy-published-on-an-old-seal.md)
 - [`sheaf -r COPY` took the origin's configured ledger](copies/a-copy-took-the-configured-ledger.md)

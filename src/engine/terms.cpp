@@ -61,9 +61,9 @@ void Terms::watch() {
 
 void Terms::awaitDriver() const {
   if (!awaits_driver_) return;
-  warnUser(
-      fmt::format("by this machine's clock the run's deadline has passed. It waits {} s for a backup to resume the run",
-                  kDriverPatience / 1s));
+  warnUser(fmt::format(
+      "by this machine's clock the run's deadline has passed. It waits {} s for a command to resume the run",
+      kDriverPatience / 1s));
   while (awaits_driver_) sleepFor(kDeadlineTick);
 }
 

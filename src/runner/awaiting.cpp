@@ -1,6 +1,7 @@
 #include "runner/awaiting.h"
 
 #include "base/retry.h"
+#include "engine/records.h"
 #include "engine/survey.h"
 
 namespace sheaf {
@@ -18,6 +19,8 @@ std::optional<Run> findRunAtWork(Workspace& workspace, const std::vector<Run>& r
   });
   return found.empty() ? std::nullopt : std::optional(runs[found[randomNumber() % found.size()]]);
 }
+
+std::string sequelKey(const Run& run) { return "sequels/" + run.name; }
 
 }  // namespace
 
@@ -45,6 +48,14 @@ std::optional<Run> findReplacement(Workspace& workspace, const Run& run, Duratio
     while ((latest = persist(look)) && latest->id == run.id && !latest->live()) sleepFor(kWaitPoll);
   });
   return latest && latest->id != run.id ? latest : std::nullopt;
+}
+
+void noteSequel(Workspace& workspace, const Run& run) { writeRecord(workspace, sequelKey(run), run.id); }
+
+bool hasSequel(Workspace& workspace, const Run& run) {
+  std::string noted;
+  tolerate(Fault::kDamaged, [&] { noted = readRecord<std::string>(workspace, sequelKey(run)).record; });
+  return noted == run.id;
 }
 
 }  // namespace sheaf

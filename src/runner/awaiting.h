@@ -16,4 +16,8 @@ Run awaitTurn(Workspace& workspace, const std::string& left);
 // The run that takes this one's place within `gap`, as when a restore starts anew.
 std::optional<Run> findReplacement(Workspace& workspace, const Run& run, Duration gap);
 
+// A backup whose run another command's deadline cuts short goes on with a new one. It notes that for those who wait.
+void noteSequel(Workspace& workspace, const Run& run);
+bool hasSequel(Workspace& workspace, const Run& run);
+
 }  // namespace sheaf

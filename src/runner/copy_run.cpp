@@ -216,6 +216,7 @@ CopyOutcome runCopy(Repository& origin, Caller& destination, CopyRequest request
   } else if (request.guards.alarm_percent != CopyGuards().alarm_percent) {
     fail(Fault::kUsage, "only a vault has an alarm, so --alarm-over needs --vault");
   }
+  request.runner.winds_down = true;
   if (!request.guards.vault) noteCopy(origin, copy.access());
   outwaitListingLag(origin.store(), "since a copy does not ask its origin's ledger");
   return Pull(origin, destination, request).run();

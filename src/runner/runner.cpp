@@ -10,6 +10,7 @@
 #include "engine/losses.h"
 #include "engine/run_clock.h"
 #include "engine/survey.h"
+#include "runner/awaiting.h"
 #include "runner/backup_run.h"
 #include "runner/cache_folder.h"
 #include "runner/fieldwork.h"
@@ -165,10 +166,13 @@ void Runner::State::upholdDeadline(const Run& run, const Estimator& estimator) {
     deadline.window = window;
     deadline.patience_ms = options.patience_ms;
   };
-  while (true) {
+  for (bool has_noted = false;;) {
     sleepFor(kDeadlineRenewal);
     try {
       changeDeadline(site.workspace(), run.id, uphold);
+      if (has_noted || !met_earlier_deadline || run.kind != kBackupKind) continue;
+      noteSequel(site.workspace(), run);
+      has_noted = true;
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the jobs tell of any trouble that matters
     }
   }

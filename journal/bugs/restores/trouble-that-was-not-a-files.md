@@ -13,6 +13,6 @@
 
 **The cost.** A file that crosses a project's border takes a note more, made and removed.
 
-**Still open.** A capped `copy` drops the bundle that it is at whenever it stops, so windows that carry less than one bundle never gain. A task is one bundle, and it does not know the cap (`test_short_windows.py`).
+A capped `copy` that never gained has [its own entry](../copies/a-capped-copy-never-gained.md).
 
 **The tests.** `TargetTrouble` in `restore_test`, and `test_restore_passing_states.py`.

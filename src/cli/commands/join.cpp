@@ -94,12 +94,15 @@ Exit join(Session& session, Runner& first_runner, RunChoice choice, bool wait) {
     const Run run = *std::exchange(next, std::nullopt);
     // The command that publishes last night's run goes on to open its own.
     const bool was_ending = wait && isEnding(workspace, run);
-    const bool outdated = was_ending || (wait && isOlderThanCommand(run, wallClock()));
+    bool outdated = was_ending || (wait && isOlderThanCommand(run, wallClock()));
     const RunReport report = lend(session, runner, run, wait);
     exit = report.exit;
     const Exit told = exit == Exit::kComplete ? tellIfInTime(session, workspace, report) : Exit::kComplete;
     if (wait && !session.stop_requested) {
       await([&] {
+        // The run is over, so a ledger that has gone since is no reason to stay.
+        if (exit == Exit::kComplete && run.kind == kBackupKind)
+          tolerate(Fault::kUnavailable, [&] { outdated |= hasSequel(workspace, run); });
         if (exit == Exit::kFailed) {
           next = findReplacement(workspace, run, kReplacementGap);
         } else if (has_several && run.kind == kBackupKind) {

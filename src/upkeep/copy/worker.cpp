@@ -76,6 +76,8 @@ class CopyWorker final : public Worker {
 
   Throttle* throttle() override { return &offer_.throttle(); }
 
+  void windDown(WindDown level) override { wind_down_ = level; }
+
   void run(const Task& task, Step& step) override {
     try {
       dispatch(task, step);
@@ -241,13 +243,20 @@ class CopyWorker final : public Worker {
     return widenedPack(destination_.sealer(), present, own, use, *copy);
   }
 
-  // An object that is there already may be an earlier attempt's, which a prune is about to delete.
+  // An object that is there already may be an earlier attempt's, which a prune is about to delete. A stop drops what
+  // is in an open bundle, so each warning of it closes that, and leaves the other packs to a new task.
   void copyPacks(const Task& task, Step& step) {
     const auto [shelf, packs] = decode<std::pair<uint32_t, std::vector<PackId>>>(task.state);
     JoinedBundle bundle(destination_.store(), destination_.sealer(), shelf, bundleKindFor(packs.front(), is_cold_),
                         &wariness_);
     const uint64_t generation = generationOfPull();
-    for (const PackId& pack : packs) {
+    const WindDown wind_down = wind_down_;
+    for (auto next = packs.begin(); next != packs.end();) {
+      if (wind_down_ != wind_down && !bundle.empty()) {
+        step.spawn(makeTask(task.kind, std::pair(shelf, std::vector(next, packs.end())), kPackWeight));
+        break;
+      }
+      const PackId& pack = *next++;
       step.noteProgress();
       const PackUse use = readPackUse(wanted_, pack);
       if (task.kind == kMendPacks && !needsMending(use)) continue;
@@ -302,6 +311,7 @@ class CopyWorker final : public Worker {
   bool follows_sifted_ = false;         // or on more than the copy has of that
   std::set<PackId> suspects_;
   Wariness wariness_;
+  WindDown wind_down_ = WindDown::kNone;
 };
 
 }  // namespace

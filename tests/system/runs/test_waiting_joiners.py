@@ -1,7 +1,5 @@
 """Which runs `join --wait` follows, and whose verdict it exits with."""
 
-import pytest
-
 from event_clock import hurried
 from mounts import needs_root
 from programs import wait_until
@@ -35,8 +33,6 @@ def test_a_late_joiner_of_two_sources_exits_with_the_worse_code(repo, tmp_path, 
     helper.wait(code=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="open bug: a machine that waits follows only a run that was old when it joined")
 def test_a_machine_that_waits_goes_on_after_another_commands_deadline(repo, simfs_up):
     source = simfs_up("--mds", 1, "--oss", 1, "--files", 10000, "--sizes", "tiny")
     backup = ("backup", source, *ONE, "--max-ops", 20)

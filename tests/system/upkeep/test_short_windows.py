@@ -2,19 +2,12 @@
 
 import os
 
-import pytest
-
 from event_clock import hurried
 from runs.test_joiners import ONE
 from trees import MIB, write
 
 
-class NoGain(Exception):
-    pass
-
-
 @hurried
-@pytest.mark.xfail(strict=True, raises=NoGain, reason="open bug: a stop drops the bundle that is being copied")
 def test_each_window_of_a_capped_copy_gains(repo, tmp_path):
     for number in range(12):
         write(tmp_path / f"tree/{number}", os.urandom(4 * MIB))
@@ -25,5 +18,5 @@ def test_each_window_of_a_capped_copy_gains(repo, tmp_path):
     while len(codes) < 4 and 0 not in codes:
         codes.append(repo(*window, code=None).code)
     assert set(codes) <= {0, 4}
-    if 0 not in codes:
-        raise NoGain
+    assert codes[0] == 4 and codes[-1] == 0
+    repo("-r", tmp_path / "second", "check", "--read-data")
