@@ -237,6 +237,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A resumed run kept another command's `--time`](engine/resumed-with-another-time.md)
 - [Shapes that filled memory](engine/shapes-that-fill-memory.md)
 - [Whoever ends a run concludes it](engine/whoever-ends-a-run.md)
+- [The cache's links took the descriptors that the lead needed](engine/the-cache-took-the-leads-descriptors.md)
 
 ## Stores, ledgers and keys
 

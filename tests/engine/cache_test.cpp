@@ -1,5 +1,9 @@
 // The run's cache: what it spares the store, and that nothing depends on it.
 
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include "engine/cache/fetch_ahead.h"
 #include "engine/cache/run_cache.h"
 #include "store/forwarding.h"
@@ -197,6 +201,26 @@ TEST(RunCache, AHomeThatIsALittleSlowDoesNotSetThePaceOfLookups) {
     const Instant began = now();
     for (uint64_t page = 0; page < kCachedPages; ++page) scene.read(1, page % 30, page / 30 * kCachePage);
     EXPECT_LT(now() - began, 10s);
+  });
+}
+
+TEST(RunCache, JobsThatRunShortOfDescriptorsGiveUpTheirLinks) {
+  simulate(1, [] {
+    CacheScene scene(4, kRoomForAll, "tonight");
+    const auto fetchesOf = [&](uint64_t object) {
+      sleepFor(1min);
+      const auto before = scene.store.reads;
+      for (size_t job = 0; job < scene.jobs.size(); ++job) scene.read(job, object, 0);
+      return scene.store.reads - before;
+    };
+    EXPECT_EQ(fetchesOf(0), 1U);
+    rlimit limit{};
+    ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+    const int middle = ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, limit.rlim_cur / 2);
+    EXPECT_EQ(fetchesOf(1), scene.jobs.size());
+    ::close(middle);
+    EXPECT_EQ(fetchesOf(2), 1U);
+    EXPECT_EQ(scene.refusals, 0U);
   });
 }
 

@@ -12,4 +12,4 @@ A segment of an older snapshot that has lost its twin is still copied unopened, 
 **Cost.** No request. The bytes are decrypted once more, which for the lead is at most 32 MiB.
 
 **Test.** `EndOfWalk.ANightsSegmentThatRotsBeforeItHasItsTwinIsNotPublished`, which fails without the fix. It has no cache, so the stage's use of cached bytes ran only in the trial, where 4 of 6 nights now stopped and the other two had sound catalogs.
-A second reader found one more way, a twin whose place cannot be read. The only copy is now authenticated there too; that has no test.
+A second reader found one more way, a twin whose place cannot be read. The only copy is now authenticated there too (`Twins.TheOnlyCopyThatCanBeReadIsChecked`).

@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "base/descriptors.h"
 #include "base/retry.h"
 #include "engine/timing.h"
 #include "store/key.h"
@@ -13,7 +14,7 @@
 namespace sheaf {
 namespace {
 
-// Those with the lowest ids. Every job has a link to each.
+// Those with the lowest ids. Every job has a link to each, unless either is short of descriptors.
 constexpr size_t kMostHomes = 64;
 constexpr Duration kLinkHeartbeat = kLinkSilence / 4;
 // A home is slow if a read has waited, or its detour takes, this much longer than so many times what is usual.
@@ -111,7 +112,7 @@ void RunCache::keepLink(const std::shared_ptr<Peer>& peer) {
   for (Duration rest = kFirstRest; rest < kLongestRest; rest *= 2) {
     std::unique_ptr<Link> link;
     for (const std::string& address : port_.choicesOf(peer->home.addresses, peer->home.machine)) {
-      if (!link) link = port_.dial(address, JobPort::kCache, link_sealer_, link_name_);
+      if (!link && !areDescriptorsShort()) link = port_.dial(address, JobPort::kCache, link_sealer_, link_name_);
     }
     const Instant dialled = now();
     if (link) ask(*peer, *link);
@@ -153,7 +154,7 @@ void RunCache::ask(Peer& peer, Link& link) {
   };
   tolerate(Fault::kUnavailable, [&] {
     race({hear, speak, ping, [&] {
-            while (!isSlow(peer)) sleepFor(kHeartbeat);
+            while (!areDescriptorsShort() && !isSlow(peer)) sleepFor(kHeartbeat);
           }});
   });
 }
@@ -199,7 +200,7 @@ void RunCache::answer(Link& link) {
           while (true) answerer.hear(decode<std::vector<AskedRead>>(link.receive()));
         },
         [&] {
-          for (Duration patience{};; patience = kLinkHeartbeat) {
+          for (Duration patience{}; !areDescriptorsShort(); patience = kLinkHeartbeat) {
             HomeMessage message{answerer.takeAnswers(patience), static_cast<uint64_t>(pages_.storeDelay() / 1us)};
             // One that only pings may have no checkpoint left either.
             if (std::ranges::any_of(message.answers, [](const ReadAnswer& answer) { return answer.bytes.has_value(); }))

@@ -1,0 +1,8 @@
+#pragma once
+
+namespace sheaf {
+
+// Whether this process has come to half of its limit on descriptors. What is optional must then do without any.
+bool areDescriptorsShort();
+
+}  // namespace sheaf
