@@ -66,6 +66,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 ## Short nights and pending work
 
 - [Mending damage came before the day's edits](short-nights/mending-came-before-the-days-edits.md)
+- [A directory that was given to another group showed its private past](short-nights/a-directory-given-to-another-group.md)
 - [On NFSv4 an opened directory never kept its older rights](short-nights/older-rights-on-nfs4.md)
 - [A file kept more names than links, and nothing owned up to it](short-nights/a-pending-file-with-no-count.md)
 - [Nights that ended without a snapshot](short-nights/nights-without-a-snapshot.md)

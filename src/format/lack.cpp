@@ -143,6 +143,10 @@ void applyTag(const Note& note, Lack& lack) {
     lack.word = "older_rights";
     lack.meaning = "keeps its older, narrower rights while older entries below it are pending";
     lack.flaw = "rights: it has its older, narrower ones, since older entries below it are pending";
+  } else if (is(Note::kClosed, EREMCHG)) {
+    lack.word = "older_rights";
+    lack.meaning = "keeps its older rights while older entries below it are pending, so newer files there are too";
+    lack.flaw = "rights: it has its older ones, since older entries below it are pending";
   } else if (is(Note::kRenamed, ENOTUNIQ)) {
     lack = {.word = "shared_id", .meaning = "is saved, but another object has the same inode number"};
   } else if (note.error == ENOTUNIQ) {

@@ -109,22 +109,125 @@ TEST(PrivateBytes, AnOpenedDirectoryKeepsItsOlderRightsWhileOlderEntriesArePendi
   }
 }
 
-// A known issue: the new rights shut somebody out too, so neither set is the narrower.
-TEST(PrivateBytes, ADirectoryThatIsGivenToAnotherGroupShowsItNoOlderEntries) {
+// The new rights shut somebody out too, so neither set is the narrower. Each group has its secrets.
+class Regrouping {
+ public:
+  Regrouping(MemorySite& site, int files) : site_(site), filesystem_(site.filesystem) {
+    filesystem_.chmod(homes_.paper, 02770);
+    const ObjectId drafts = makeFiles(filesystem_, {homes_.paper, "drafts"}, files);
+    sleepFor(1h);
+    before_ = SnapshotRows(site.repository, backUp(site).info).contents;
+    filesystem_.remove({homes_.paper, "salaries"});
+    filesystem_.chgrp(homes_.paper);
+    for (const auto& [name, id] : filesystem_.find(drafts)->children) filesystem_.write(id);
+    filesystem_.make({drafts, "new"}, FileType::kRegular);
+    filesystem_.rename({drafts, "new"}, {drafts, "0"});
+    makeFiles(filesystem_, {homes_.paper, "plans"}, 2);
+    oracle_.emplace(filesystem_, site.parameters.excludes);
+  }
+
+  Verdict night(uint64_t calls) {
+    sleepFor(1h);
+    const SnapshotInfo info =
+        Night(site_, {.begin = calls, .hurry = calls + calls % 2 * 100}).run([] { sleepFor(1s); });
+    const SnapshotRows rows(site_.repository, info);
+    EXPECT_EQ(findInventedRights(filesystem_, rows), "");
+    if (info.verdict == Verdict::kComplete) EXPECT_EQ(oracle_->check(site_.repository, info), "");
+    const bool is_listed = std::ranges::any_of(rows.notes, keepsOlderRights);
+    listed += is_listed ? 1 : 0;
+    const bool is_new = rows.records.at(homes_.paper).attributes.gid == filesystem_.find(homes_.paper)->attributes.gid;
+    for (const auto& [id, contents] : rows.contents) {
+      if (!rows.above(id).contains(homes_.paper)) continue;
+      const bool was_there = std::ranges::any_of(before_, [&](const auto& file) { return file.second == contents; });
+      const MemoryFilesystem::Object* file = filesystem_.find(id);
+      const bool is_there =
+          file != nullptr && contents == MemoryFilesystem::contents(id, file->version, file->attributes.size);
+      // No night can allow for new rights that none has read.
+      shown += (is_new ? !is_there : is_listed && !was_there) ? 1 : 0;
+    }
+    // Each name keeps its last copy, or else a doubt keeps the snapshot that has it.
+    const bool has_all = rows.contents.size() + 1 >= before_.size();
+    if (has_all) last_whole_ = info.id;
+    EXPECT_TRUE(has_all || (is_new && std::ranges::count(site_.repository.load(info).facts.doubts, last_whole_,
+                                                         &Doubt::snapshot) > 0));
+    return info.verdict;
+  }
+
   int shown = 0;
-  for (uint64_t calls = 0; calls < 40; ++calls) {
-    onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
-      const Homes homes(filesystem);
-      filesystem.chmod(homes.paper, 02770);
-      backUp(site);
-      filesystem.remove({homes.paper, "salaries"});
-      filesystem.chgrp(homes.paper);
-      sleepFor(1h);
-      const SnapshotRows rows(site.repository, Night(site, {.begin = calls, .hurry = calls}).run([] {}));
-      shown += rows.names.contains({homes.paper, "salaries"}) &&
-               rows.records.at(homes.paper).attributes.gid == filesystem.find(homes.paper)->attributes.gid;
+  int listed = 0;
+
+ private:
+  MemorySite& site_;
+  MemoryFilesystem& filesystem_;
+  const Homes homes_{filesystem_};
+  std::map<ObjectId, Contents> before_;
+  std::string last_whole_;
+  std::optional<Oracle> oracle_;
+};
+
+void withLogAndWithout(uint64_t seed, const std::function<void(MemorySite&)>& body) {
+  for (const bool logged : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed << ", log " << logged);
+    onSite(seed, {.large_share = seed % 3 == 0 ? 0.5 : 0, .logged = logged, .page_entries = 64, .width = 1},
+           [&](MemorySite& site, MemoryFilesystem&) {
+             if (!logged) mount(site, Trust::Ids::kStable);
+             body(site);
+           });
+  }
+}
+
+TEST(PrivateBytes, ADirectoryThatIsGivenToAnotherGroupShowsNeitherGroupTheOthersFiles) {
+  int listed = 0;
+  for (uint64_t calls = 0; calls < 60 && !HasFailure(); ++calls) {
+    withLogAndWithout(calls, [&](MemorySite& site) {
+      Regrouping scene(site, 4);
+      for (const uint64_t length : {calls, calls / 2, calls}) scene.night(length);
+      EXPECT_EQ(scene.night(100'000), Verdict::kComplete);
+      EXPECT_EQ(scene.shown, 0);
+      listed += scene.listed;
     });
   }
+  EXPECT_GT(listed, 0);
+}
+
+TEST(PrivateBytes, ItIsSavedThoughNoNightHasTimeForAllItsNewFiles) {
+  for (const uint64_t seed : {1, 3}) {
+    withLogAndWithout(seed, [&](MemorySite& site) {
+      Regrouping scene(site, 120);
+      int nights = 1;
+      while (nights < 30 && scene.night(100) != Verdict::kComplete) ++nights;
+      EXPECT_LT(nights, 30);
+      EXPECT_GE(scene.listed, 3);
+      EXPECT_EQ(scene.shown, 0);
+    });
+  }
+}
+
+// A known issue: no rights are right for it then, and its files must not wait for ever.
+TEST(PrivateBytes, NorDoesItShowDeletedFilesIfItsListingTakesFourNights) {
+  int shown = 0;
+  onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    const ObjectId top = makeFiles(filesystem, {kRoot, "paper"}, 0);
+    filesystem.chmod(top, 02770);
+    std::vector<ObjectId> drafts(200);
+    for (size_t i = 0; i < drafts.size(); ++i) drafts[i] = makeFiles(filesystem, {top, std::to_string(i)}, 6);
+    sleepFor(1h);
+    backUp(site);
+    filesystem.chgrp(top);
+    for (const ObjectId id : drafts) {
+      filesystem.remove({id, "0"});
+      for (const auto& [name, file] : filesystem.find(id)->children) filesystem.write(file);
+    }
+    filesystem.dropReaders(0);
+    for (int night = 0; night < 6; ++night) {
+      sleepFor(1h);
+      const SnapshotRows rows(site.repository, Night(site, {.begin = 150}).run([] { sleepFor(1s); }));
+      const bool is_shown = rows.records.at(top).attributes.gid == filesystem.find(top)->attributes.gid &&
+                            std::ranges::any_of(drafts, [&](ObjectId id) { return rows.names.contains({id, "0"}); });
+      EXPECT_FALSE(is_shown && night < 3);
+      shown += is_shown ? 1 : 0;
+    }
+  });
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
 }
 

@@ -8,7 +8,7 @@
 
 **Test:** a third of the scenes of `PrivateBytes.AnOpenedDirectoryKeepsItsOlderRightsWhileOlderEntriesArePending`.
 
-**Open.** If a change lets some in and shuts others out, as `chgrp` does, neither set of rights is the narrower, and the directory gets its new ones at once. The same holds for NFSv4 ACLs that name users. To keep the old ones would show today's files to those who were shut out. To hold those files back too would throw each night's reading below that directory away, so a project that needs several nights might never be saved. That was reasoned, and not built. `PrivateBytes.ADirectoryThatIsGivenToAnotherGroupShowsItNoOlderEntries` is expected to fail.
+**Left then,** and [mended since](a-directory-given-to-another-group.md). If a change lets some in and shuts others out, as `chgrp` does, neither set of rights is the narrower, and the directory gets its new ones at once. The same holds for NFSv4 ACLs that name users. To keep the old ones would show today's files to those who were shut out. To hold those files back too would throw each night's reading below that directory away, so a project that needs several nights might never be saved. That was reasoned, and not built.
 
 A second look found no sound fix either:
 

@@ -1,7 +1,9 @@
 #pragma once
 
 // An owner may have removed or rewritten secrets before opening their directory to others. So a night that leaves older
-// entries pending also leaves the older, narrower rights to the directories above them, and lists those.
+// entries pending also leaves the older rights to the directories above them, and lists those. If the new rights shut
+// somebody out too, the files that the night has read below such a directory are withheld: they stay pending. After
+// three such nights it gets its new rights, and its pending files lose their older copies.
 
 #include "backup/run/planner.h"
 #include "backup/walk/walk.h"
@@ -9,9 +11,22 @@
 
 namespace sheaf {
 
-// A row in the table of stages.
+// Whether the run has not read the true rights of what an earlier one has closed.
+bool isStillClosed(Walk& walk, ObjectId id, const ObjectRecord& record);
+
+// Rows in the table of stages.
 bool mayShowOlderEntries(Planner& run);
 void planKeepingOlderRights(Planner& run);
-void addOlderRightsTasks(TaskKinds& kinds, Walk& walk);
+bool mayShowNewerFiles(Planner& run);
+void planWithholding(Planner& run);
+// Their last copies are older entries too.
+bool hasWithheldFiles(Planner& run);
+bool mayShowOlderCopies(Planner& run);
+void planWithdrawingCopies(Planner& run);
+
+// Then the last snapshot has the only copies of some pending files.
+bool hasWithdrawnCopies(const Counters& counters);
+
+void addOlderRightsTasks(TaskKinds& kinds, const Stage& stage, Walk& walk);
 
 }  // namespace sheaf

@@ -86,6 +86,11 @@ BackupRows keepingOlderRights() {
   return {
     {.id = "seal/older rights", .shown = "seal", .due = mayShowOlderEntries, .reads = {kCatalog, kNotesTable},
      .writes = {kCatalog, kNotesTable, kRevisitTable}, .plan = planKeepingOlderRights},
+    {.id = "seal/newer files", .shown = "seal", .due = mayShowNewerFiles, .reads = {kCatalog, kNotesTable},
+     .consults = {kDamagedTable}, .writes = {kCatalog, kNotesTable, kOrphanTable, kRevisitTable},
+     .plan = planWithholding, .jumps = {{hasWithheldFiles, "seal/last copies"}}},
+    {.id = "seal/older copies", .shown = "seal", .due = mayShowOlderCopies, .reads = {kCatalog, kNotesTable},
+     .writes = {kCatalog, kOrphanTable}, .plan = planWithdrawingCopies},
   };
 }
 // clang-format on
@@ -93,7 +98,7 @@ BackupRows keepingOlderRights() {
 void addNightTasks(TaskKinds& kinds, const TaskContext& task) {
   addWindDownTasks(kinds, task.walk);
   addUnplacedMountTasks(kinds, task.walk);
-  addOlderRightsTasks(kinds, task.walk);
+  addOlderRightsTasks(kinds, task.stage, task.walk);
   addRereadTasks(kinds, task.walk);
 }
 

@@ -129,6 +129,7 @@ NightClaim claimOf(Planner& run, Time tonight) {
 }
 
 uint32_t earlierSkips(Walk& walk, const Note& note, const ObjectRecord& record) {
+  if (note.reason == Note::kClosed) return note.earlier_nights;  // night/older_rights.cpp counts these
   const bool is_skipped = record.old || record.data == ObjectRecord::kMissing;
   if (!is_skipped || !lackOf(note).explains_skip || !walk.state.base) return 0;
   TableReader notes(walk.cache, tableOf(walk.baseSnapshot().tables, kNotesTable));

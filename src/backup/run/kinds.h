@@ -179,6 +179,8 @@ enum class BackupTask : uint8_t {
   kListLateLoss,
   kWriteTwins,
   kAuditSegments,
+  kWithhold,
+  kWithdrawCopies,
 
   kEnd,
 };

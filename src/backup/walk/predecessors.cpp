@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "backup/run/orphans.h"
 #include "backup/run/stand_ins.h"
 #include "format/lost.h"
+#include "model/rights.h"
 
 namespace sheaf {
 namespace {
@@ -105,6 +107,21 @@ void Predecessors::put(ObjectId id, ObjectId former, ObjectRecord copy, Step& st
 void Predecessors::putChunks(ObjectId id, ObjectId former, const ObjectRecord& copy, Step& step) {
   if (copy.data != ObjectRecord::kChunked) return;
   copyChunks(walk_, {id, {chunkKey(former, copy.attempt, 0), chunkKey(former, copy.attempt, UINT64_MAX)}}, step);
+}
+
+void Predecessors::keepLastVersion(ObjectId id, const ObjectRecord& record, Step& step,
+                                   std::optional<Unfinished> unfinished) {
+  const std::optional<ObjectRecord> copy = walk_.state.base ? copyOf(id) : std::nullopt;
+  ObjectRecord kept = copy.value_or(ObjectRecord{record.attributes, ObjectRecord::kMissing});
+  if (!copy) kept.attributes.xattrs = aclsOf(record.attributes);
+  kept.old = copy.has_value();
+  kept.attributes.links = record.attributes.links;
+  kept.unfinished = unfinished;
+  step.put(kObjectsTable, recordKey(id), encodeRecord(kept));
+  putChunks(id, id, kept, step);
+  if (record.data == ObjectRecord::kChunked || record.unfinished) dropUnusedChunks(step, id);
+  step.erase(kNotesTable, noteKey({.reason = Note::kPrefix, .id = id}));
+  leaveOutstandingVisit(step, id, record.attributes.type);
 }
 
 void addChunkCopyTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kCopyChunks, walk, copyChunks); }

@@ -32,6 +32,8 @@ class Predecessors {
   void put(ObjectId id, ObjectId former, ObjectRecord copy, Step& step);
   // The chunks alone.
   void putChunks(ObjectId id, ObjectId former, const ObjectRecord& copy, Step& step);
+  // Takes tonight's `record` back. The file is as the last snapshot had it, or has no contents. The caller lists it.
+  void keepLastVersion(ObjectId id, const ObjectRecord& record, Step& step, std::optional<Unfinished> unfinished = {});
 
  private:
   ObjectId entryOf(ObjectId directory, ByteView name, FileType type);
