@@ -103,6 +103,9 @@ TEST(FaultAtEachStep, ASnapshotIsNotCompleteOverDamageThatWasReportedBeforeItsLa
   }
 }
 
+// After the ledger has taken the last stage.
+constexpr const char* kPublishing = "publishing";
+
 enum class Pause : uint8_t { kResumed, kFrozen, kWindingDown, kAborted };
 
 // A run that is stopped at a row, and goes on after a fault. Unless it was only frozen, that is in another process.
@@ -119,6 +122,16 @@ class ResumedRun : public ForwardingProgram {
     }
     audits += cursor.row == "seal/audit" && cursor.planned ? 1 : 0;
     backup->advance(stage);
+  }
+
+  void conclude(const Stage& last) override {
+    if (row_ == kPublishing) {
+      has_paused = true;
+      fault_(services->run);
+      Stage unchanged = last;
+      goOn(unchanged);
+    }
+    backup->conclude(last);
   }
 
  private:
@@ -165,10 +178,11 @@ void resumeAt(const char* row, Pause pause, Meanwhile meanwhile, bool has_base) 
         site.store->remove(keys);
       }
     });
-    const SnapshotInfo info = run.run(site);
+    run.run(site);
+    const SnapshotInfo info = site.repository.newest(site.parameters.name).value();
     EXPECT_TRUE(run.has_paused);
     // Such a run cannot read the files again. It says so, and the next one does.
-    const bool can_read = pause == Pause::kResumed || pause == Pause::kFrozen;
+    const bool can_read = (pause == Pause::kResumed || pause == Pause::kFrozen) && std::string_view(row) != kPublishing;
     if (!can_read && meanwhile != Meanwhile::kNothing) {
       EXPECT_NE(info.verdict, Verdict::kComplete);
       SegmentCache cache(*site.store, site.repository.sealer());
@@ -192,7 +206,7 @@ void resumeAt(const char* row, Pause pause, Meanwhile meanwhile, bool has_base) 
 }
 
 void resumeAtEachLastRow(Pause pause) {
-  for (const char* row : {"seal/packs", "seal/older packs", "seal/keep lost", "seal/fold", "seal/twins"}) {
+  for (const char* row : {"seal/packs", "seal/older packs", "seal/keep lost", "seal/fold", "seal/twins", kPublishing}) {
     for (const Meanwhile meanwhile : {Meanwhile::kNothing, Meanwhile::kOwnPacksGo}) {
       resumeAt(row, pause, meanwhile, /*has_base=*/false);
       resumeAt(row, pause, meanwhile, /*has_base=*/true);

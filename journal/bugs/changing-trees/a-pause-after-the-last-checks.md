@@ -9,6 +9,17 @@
 
 **Cost.** None for a night whose last stages take less than ten minutes each. Any other looks once more for the objects that it needs.
 
-**Left.** The projects keep their grades in such a snapshot. And a run whose last stage the ledger has taken only writes its listing when it is resumed. Its manifest is stored by then, and another process may have published it already, so there is no safe way back. That loss came after the snapshot's end time, and the next night finds it, as it does any other.
+**Left.** The projects keep their grades in such a snapshot.
 
-**Tests.** `FaultAtEachStep.ALeadThatWasFrozen*`, `ARunThatWindsDown*` and `ARunThatIsAborted*` lose a run's own packs or older ones, or report damage, at each of five stages.
+## After the last stage
+
+A run whose last stage the ledger had taken only published when it was resumed. Its manifest is stored by then, and a frozen lead may still publish it, so the run cannot go back. But the store already chooses [one of several manifests](../../the-store-chooses-a-manifest.md), and the command reports the one that is listed. So a lead that is new, or was frozen, looks again before it publishes. If a `complete` run has lost contents or segments, or more damage is reported, it offers a second manifest: the first, with the root listed as `damaged` (`snapshotAfterPause`).
+
+| Not taken | Why |
+|---|---|
+| Open the run again in the ledger | Prune, erase and `abort` rely on a decided run staying so. |
+| Fail, and ask for `abort` | That loses the night's files, and the timer's next night. |
+
+It costs nothing unless the lead has changed or stood still. If the first manifest has had a vote, the store must choose it: any other command would publish it too. That snapshot was published before the pause, and its loss is as that of any older one.
+
+**Tests.** `FaultAtEachStep.ALeadThatWasFrozen*`, `ARunThatWindsDown*` and `ARunThatIsAborted*` lose a run's own packs or older ones, or report damage, at each of five stages and just before the publication.

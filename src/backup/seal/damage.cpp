@@ -149,6 +149,8 @@ bool hasUnlistedDamage(Planner& run) {
   return run.state.base && hashOfReports(newReports(run)) != run.state.listed_reports;
 }
 
+void acceptReports(Planner& run) { run.state.listed_reports = hashOfReports(newReports(run)); }
+
 void planStoreAgain(Planner& run) { run.partition(kDamagedTable, partitioning(run.width)); }
 
 bool hasDamageAndBase(Planner& run) { return run.state.base && run.has(kDamagedTable); }

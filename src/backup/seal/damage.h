@@ -17,6 +17,8 @@ void planFindingSharers(Planner& run);
 void planListingNewDamage(Planner& run);
 // Whether more has been reported since that.
 bool hasUnlistedDamage(Planner& run);
+// From now on, none of the present reports counts as more.
+void acceptReports(Planner& run);
 
 void addDamageTasks(TaskKinds& kinds, Walk& walk);
 

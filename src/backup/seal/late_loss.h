@@ -13,6 +13,11 @@ namespace sheaf {
 void noteLateLoss(Stage& stage);
 void forgetLateLoss(Stage& stage);
 
+// Once the ledger has the last stage, no stage can follow. So if that snapshot is complete, and the run finds such a
+// loss, this stores a second manifest with that note. The store chooses the first only if it has had a vote
+// (repository/ballots.h), and then it was published before the pause.
+SnapshotInfo snapshotAfterPause(Planner last);
+
 // A row in the table of stages.
 bool hasLateLoss(Planner& run);
 void planListingLateLoss(Planner& run);
