@@ -1,10 +1,13 @@
 #!/usr/bin/python3
-"""Prints the list of changes of a CephFS, for a directory of `.snap` or for a live tree.
+"""Prints the list of changes of a CephFS, for a directory of `.snap`.
 
     sheaf backup /ceph/projects/.snap/today --name projects --changes-command cephfs_changes.py
 
 It lists what has a late ctime, and descends only where `ceph.dir.rctime` is late. That time is a hint, so keep the
 rolling rescan on. No two rctimes are compared, so one that lies in the future or moves in a snapshot only costs time.
+
+A live tree gets a list that starts nowhere, and so a rescan: its rctimes stand still while a job keeps writing through
+one handle. To make a snapshot has every client tell of such writes.
 """
 
 import argparse
@@ -171,19 +174,19 @@ def main() -> None:
     made = time_in(root, "ceph.snap.btime")
     end, last = made or time.time(), parse_token(token)
     # No time tells what an older snapshot lacks.
-    if last is None or not last <= end:
+    if not made or last is None or not last <= end:
         print("from")
     else:
         print("from", token)
-        if made:
-            time.sleep(min(options.wait, max(0, made + options.wait - time.time())))
-        since = last - options.margin - (0 if made else options.wait)
+        time.sleep(min(options.wait, max(0, made + options.wait - time.time())))
         os.chdir(root)  # each path through `.snap` costs a request
-        Finder(live_path(root) if made else None, since).run(options.threads)
+        Finder(live_path(root), last - options.margin).run(options.threads)
     if made:
         print("exact")
+    else:
+        print(f"{os.fsdecode(root)} is no snapshot, so its changes cannot be listed", file=sys.stderr)
     # A write's time climbs from only one of a file's links, which may lie anywhere in the filesystem.
-    if not made or inode_of(root) != ROOT_INODE:
+    if inode_of(root) != ROOT_INODE:
         print("links")
     print("end", repr(end))
 

@@ -14,4 +14,19 @@
 
 **Tests:** `LustreOpenFiles.*`, and `test_the_shipped_command_tells_a_client_that_has_left_from_a_hidden_one`.
 
-**Open.** On a live CephFS, `rctime` stands still while a client keeps writing through one handle, so the lister does not descend to that file. A view flushes it. No client can ask who holds what open. `test_the_list_of_a_live_tree_names_a_file_that_was_written` is expected to fail.
+## The lister of CephFS missed a file that stayed open
+
+**Found by** nights on a real CephFS beside a job that rewrote a record twice a second through one handle. They were `complete` with the bytes from before the job.
+
+**Cause.** Its client tells the server nothing meanwhile, so `rctime` stood still for all 200 s that it was watched, and the lister did not descend. To make a snapshot flushes it.
+
+| Option | Why not, or why |
+|---|---|
+| Ask who holds what open | Only an administrator of the cluster can. |
+| Make and remove a snapshot in the lister | It writes to the source, and whoever may do so can back that snapshot up. |
+| Ask every file's status in the lister, or print `below .` | That costs a rescan, but proves less, and keeps no place over short nights. |
+| **A live tree's list starts nowhere** | Sheaf rescans, and keeps the token, so the next snapshot's list is followed. The lister says why. |
+
+**Cost.** A live tree is rescanned each night: 109,734 requests for 86,177 files, where a snapshot's list took 348. Such a night also finds what earlier lists have missed.
+
+**Tests:** `test_the_list_of_a_live_tree_names_a_file_that_was_written`, and on a real CephFS `test_a_live_tree_is_rescanned_and_the_next_snapshot_follows_its_list`.

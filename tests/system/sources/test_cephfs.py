@@ -110,6 +110,17 @@ def test_nights_follow_the_changes_into_the_gateway(ceph, site, owned, tmp_path)
     repo("check", *FEW)
 
 
+def test_a_live_tree_is_rescanned_and_the_next_snapshot_follows_its_list(repo, site):
+    with write(site.users / "job/state", b"before").open("r+b", buffering=0) as held:
+        repo.backup(site.source, *LISTS, *FEW)
+        for contents, views, mode in ((b"second", (), "rescan"), (b"third.", VIEWS, "list")):
+            os.pwrite(held.fileno(), contents, 0)
+            if views:
+                site.await_stamps("job/state")
+            assert repo.backup(site.source, *views, *LISTS, *FEW)["mode"] == mode
+            assert repo("dump", "latest", "job/state").out == contents
+
+
 def test_nights_beside_users_are_complete(repo, site, owned):
     for night in range(NIGHTS):
         churn = owned(Churn, site.users / f"busy-{night}", 50, directories=10)

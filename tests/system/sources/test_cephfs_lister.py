@@ -12,8 +12,7 @@ from trees import write
 LISTER = Path(__file__).parents[3] / "packaging/examples/cephfs_changes.py"
 
 
-@pytest.mark.parametrize("is_held_open", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: rctime stands still while a client goes on writing"))])
+@pytest.mark.parametrize("is_held_open", [False, True])
 def test_the_list_of_a_live_tree_names_a_file_that_was_written(tmp_path, monkeypatch, capsys, is_held_open):
     lister = types.ModuleType("lister")
     exec(compile(LISTER.read_text(), LISTER, "exec"), lister.__dict__)
