@@ -90,7 +90,6 @@ std::span<const Traits> knownTraits() {
        .handles = Traits::kFuse,
        .hides_holes = true,
        .times = {.by_clients = true, .miss_attributes = true, .miss_writes = true},
-       .finds_old_names = true,
        .pool = true},
       {.type = "autofs", .known = false, .hides_holes = true, .mounts_on_demand = true},
   };

@@ -159,6 +159,31 @@ POSIX_TEST(Reading, KnownDirectoryIsExaminedAgainOnceItChanges) {
   EXPECT_EQ(std::ranges::count(now, "user.only", &Xattr::name), 0);
 }
 
+POSIX_TEST(Reading, WhereClientsStampTheNamesOfAHugeDirectoryAreCompared) {
+  constexpr int kNames = 100'001;
+  constexpr int kLinksOfOneFile = 10'000;
+  const auto path = [&](int number) { return root_ / fmt::format("a/{}", number); };
+  fs::create_directory(root_ / "a");
+  for (int i = 0; i < kNames; ++i) {
+    const int first = i - i % kLinksOfOneFile;
+    i == first ? put(path(i)) : fs::create_hard_link(path(first), path(i));
+  }
+  posix::Traits traits = posix::traitsOf("nfs");
+  traits.times.by_clients = true;
+  open(&traits);
+  const auto names = [&] {
+    Capture now;
+    EXPECT_TRUE(top_->capture({"a", FileType::kDirectory}, {.status_only = true, .run_began = wallClock()}, now).ok());
+    return now.names;
+  };
+  const uint64_t before = names();
+  EXPECT_EQ(names(), before);
+  fs::rename(path(0), path(kNames));
+  EXPECT_NE(names(), before);
+  top_.reset();
+  source_.reset();
+}
+
 POSIX_TEST(Reading, ADirectoryOfAnOlderReleaseGainsItsUnlistedXattrs) {
   fs::create_directory(root_ / "a");
   ASSERT_EQ(::setxattr((root_ / "a").c_str(), "user.quota", "1", 1, 0), 0);

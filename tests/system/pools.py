@@ -61,6 +61,11 @@ class Union:
         self.plug(name, self.make_disk(name))
         os.setxattr(self.path / ".mergerfs", "user.mergerfs.srcmounts", b"+>" + bytes(self.system / name))
 
+    def mount_again(self, *branches: str) -> None:
+        self.merged.stop()
+        self.merged = Merged(self.folder / "-".join(branches), *(self.system / each for each in branches),
+                             path=self.path)
+
     def unplug(self, branch: str) -> None:
         unmount(self.system / branch)
 

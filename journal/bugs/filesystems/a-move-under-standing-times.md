@@ -8,12 +8,14 @@
 **Fix.** Where [a change need not have moved them](../../what-times-prove.md), the source adds a hash of the names to a directory's
 stamp. Whether a stamp is young goes by the start of the walk, so that it gets a hash either every time or never.
 
-**Large directories.** At first one of over 100,000 names was judged by its times, since the hash is taken in one call, which a deadline cannot cut short. On unions and gateways that lost files in plain use, so there the limit is gone. Such a directory is listed at least three times in a rescan, as a small one is, and a night can overrun by one listing.
+**Large directories.** At first one of over 100,000 names was judged by its times, since the hash is taken in one call, which a deadline cannot cut short. That lost files, so the limit is gone. Such a directory is listed at least three times in a rescan, as a small one is, and a night can overrun by one listing. Where clients stamp, that is only within a day of its last change.
 
-**Left.** Where only a slow clock can hide a rename, the limit stays: each huge directory of a CephFS that has changed within a day would pay for that. Nor is a slow client's change between the nights of a long rescan seen.
+**Long rescans.** They keep no hashes, and prove a directory by a stamp from before their beginning. On a real CephFS a client with a slow clock moved a directory between two nights, and the `complete` snapshot had one file of two. So a directory whose stamp was under a day old at that beginning now leaves the rescan unproved, as any of a union does. That also holds for its first night, whose passes may be cut. A rescan that begins a day later is proved again. The first test of this passed without the fix: a new tree's stamps are in doubt anyway, until an earlier snapshot has them.
+
+**Left.** A project that one night has listed whole still counts as proved by its times, even if that night had no time for passes. To doubt that would leave every active project of such a site unproved.
 
 **Cost.** A rescan of several nights keeps no hashes, so on a union it ends unproved, even if the tree was still. That was first left
 alone for the sake of still trees, until a test showed a `complete` snapshot with six files of nine.
 
-**Tests:** the last two of `test_mergerfs.py`. The first of them passed without the fix until Sheaf's clock was put ahead, since a
+**Tests:** `WhereClientsStampTheNamesOfAHugeDirectoryAreCompared`, that of a slow client's move in `test_cephfs.py`, and the last two of `test_mergerfs.py`. The first of those two passed without the fix until Sheaf's clock was put ahead, since a
 directory that has just changed is listed again anyway.

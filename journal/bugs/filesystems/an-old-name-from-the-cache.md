@@ -6,9 +6,25 @@ without `thesis`. A file that had moved into a private directory was saved at it
 **Cause.** A saved name that a listing lacks is looked up, in case the listing was short. For a second after any call on a file, the
 client's md-cache answers for every name that it has known it by, and the listing had just been such a call.
 
-**Fix.** On GlusterFS and BeeGFS, a name that only the lookup finds is looked up again after 2 s, up to three times. The first true
-answer also takes the old name out of the client's table. It costs that wait in each directory from which a file was renamed.
+**First fix.** A name that only the lookup found was looked up again after 2 s, up to three times. That cost a wait in each directory from
+which a file was renamed. It missed a cache that lasts longer, a file that is in use all that time, and every night from a list.
+BeeGFS keeps that rule, since it has no other way to ask.
 
-**Left.** A client whose cache is set to last longer than 6 s, or a file that is in use through all of that time.
+| Option | Why not, or why |
+|---|---|
+| Wait as long as the client says that it caches | Up to a minute for each directory, and any reading of the new name begins it again. |
+| Believe two listings over the lookup | It drops the files of a brick whose directory is damaged, which the lookup is there to find. |
+| `glusterfs.get_real_filename` | By its source, each brick lists the directory for each name, and ignores case. |
+| **`glusterfs.pathinfo`** | It passes the cache, and gave the new path for files, symlinks and directories, also across bricks. |
 
-**Test:** `test_a_file_that_another_client_has_renamed_has_only_its_new_name`.
+**Fix.** Wherever the source looks up a name that no listing has given, the bricks must know the object by that very path. Otherwise a
+listing decides, since they may be telling of another link. That is the check which filesystems that ignore case had already.
+
+**The same cache hides a directory's times.** So Sheaf reads its lifetime from the client, unless the servers invalidate it. From 5 s on,
+passes compare names, as on a union. Standing times are believed only once that long has passed. One sleep of 61 s had the walker
+replaced as stuck, so the status is asked every 2 s.
+
+**Cost.** Two more requests for such a lookup, and a listing if a name has moved. With a long cache, a directory is listed three times, a
+rescan of several nights stays unproved, and a removal just after the client has seen the directory can wait for the cache.
+
+**Tests:** `test_a_file_that_another_client_has_renamed_has_only_its_new_name`, and the two after it.

@@ -10,6 +10,10 @@ read in each rescan. Contents are read again by the rereading that `--full` and 
 ctime. The first night after release 0.7.0 begins one on GlusterFS. On CephFS it would be of the whole tree for a rare fault, so there
 only `--full` mends what that release has missed.
 
-**Left.** A crossed CephFS gets no routine rereading, and a slow client's `setfacl` on a file waits for one.
+**A crossed CephFS** at first got no routine rereading, since only the source's own mount and pools were known to the next night. Now the
+walk counts the mounts whose clients stamp, which also finds those of an automounter, and the snapshot hands them on. Their young files
+are read once more, and those of other crossed mounts are not.
+
+**Left.** A slow client's `setfacl` on a file waits for a routine rereading.
 
 **Tests:** `test_gluster.py` and `test_cephfs.py`.

@@ -1,6 +1,7 @@
 #include "backup/night/reread.h"
 
 #include "backup/night/wind_down.h"
+#include "backup/run/mount_kinds.h"
 #include "backup/walk/paths.h"
 #include "base/retry.h"
 #include "table/lists.h"
@@ -79,18 +80,21 @@ void findOutstanding(Walk& walk, const KeyRange& range, Step& step) {
 void beginRoutineIfDue(Planner& run, Time tonight) {
   RereadState& state = run.state.reread;
   const SourceInfo::UndatedWrites own = run.context.source.info().undated_writes;
-  RereadScope scope{.is_routine = true, .spares_own = own == SourceInfo::kNoFile};
+  RereadScope scope{
+      .is_routine = true, .spares_own = own == SourceInfo::kNoFile, .young = run.handover().stamped_mounts};
   for (const KnownPool& each : run.handover().pools) {
     if (each.pool.misses_writes && isOnCrossedMount(each.top)) scope.crossed.push_back(each.top);
   }
   state.routine_began = run.handover().routine_began;
-  if (scope.spares_own && scope.crossed.empty()) return;
-  const Time last = state.routine_began.value_or(own == SourceInfo::kYoungFiles ? run.state.base->started : Time{});
+  if (scope.spares_own && scope.crossed.empty() && scope.young.empty()) return;
+  const bool only_young = own == SourceInfo::kYoungFiles || (scope.spares_own && scope.crossed.empty());
+  const Time last = state.routine_began.value_or(only_young ? run.state.base->started : Time{});
   const auto period = static_cast<int64_t>(run.context.parameters.rescan_seconds);
   state.routine_began = last;
   const bool is_busy = state.until > 0 && !state.only_when_met;
   if (is_busy || period == 0 || std::abs(tonight.seconds - last.seconds) / kPeriodsBetweenRoutines < period) return;
-  if (own == SourceInfo::kYoungFiles) scope.since = Time{std::min(last, tonight).seconds - kSlowestClient / 1s};
+  scope.young_since = Time{std::min(last, tonight).seconds - kSlowestClient / 1s};
+  if (own == SourceInfo::kYoungFiles) scope.since = scope.young_since;
   state = {.until = run.state.base_stamp, .scope = std::move(scope), .routine_began = tonight};
 }
 
@@ -155,6 +159,7 @@ void handOnRereads(const Planner& run, const SnapshotInfo& info, Handover& next)
   // A file that moves as it is sought is met by the next walk.
   const bool has_missed = info.errors + info.out_of_reach > 0 || (info.unproved > 0 && !state.only_when_met);
   next.routine_began = state.routine_began;
+  next.stamped_mounts = stampedMounts(run);
   if (was_cut || (has_missed && !state.scope.is_routine)) {
     next.rereads_when_met = state.until > 0 && (state.only_when_met || !was_cut);
     next.reread_until = state.until;

@@ -38,6 +38,7 @@ struct tagged::Schema<Handover> {
     visit(optional(57), &Handover::pools);
     visit(optional(58), &Handover::reread_scope);
     visit(optional(59), &Handover::routine_began);
+    visit(optional(60), &Handover::stamped_mounts);
     visit(optional(65), &Handover::exact_looks);
     visit(optional(66), &Handover::share_was_cut);
     visit(optional(67), &Handover::unreviewed);

@@ -69,7 +69,8 @@ struct Handover {
   bool stores_again = false;      // and stored again, for --full
   bool rereads_when_met = false;  // all that is left of `reread_until` was out of reach, so no night seeks it
   RereadScope reread_scope;
-  std::optional<Time> routine_began;  // the last rereading for writes that move no time
+  std::optional<Time> routine_began;     // the last rereading for writes that move no time
+  std::vector<uint32_t> stamped_mounts;  // the crossed ones with Capture::misses_young_writes, in order
   std::vector<LostNight> lost;
   std::optional<LostWait> lost_wait;
   NightEnds earlier_nights;

@@ -10,6 +10,7 @@ namespace {
 // The mount's number follows.
 constexpr std::string_view kByPath = "mount_by_path_";
 constexpr std::string_view kImage = "mount_of_image_";
+constexpr std::string_view kStamped = "mount_stamped_";
 
 void addCounted(const Counters& counters, std::string_view kind, std::vector<uint32_t>& mounts) {
   std::set<uint32_t> all(mounts.begin(), mounts.end());
@@ -22,11 +23,14 @@ void addCounted(const Counters& counters, std::string_view kind, std::vector<uin
 }  // namespace
 
 void noteKindOfMount(const Capture& capture, Step& step) {
-  const std::optional<uint32_t> mount =
-      capture.by_path || capture.in_image ? mountOfId(capture.handle.id) : std::nullopt;
+  const std::string_view kind = capture.by_path               ? kByPath
+                                : capture.in_image            ? kImage
+                                : capture.misses_young_writes ? kStamped
+                                                              : "";
+  const std::optional<uint32_t> mount = kind.empty() ? std::nullopt : mountOfId(capture.handle.id);
   // A counter's name must outlast its step.
   thread_local std::set<std::string> names;
-  if (mount) step.count(*names.insert(fmt::format("{}{}", capture.by_path ? kByPath : kImage, *mount)).first);
+  if (mount) step.count(*names.insert(fmt::format("{}{}", kind, *mount)).first);
 }
 
 Lineage kindsOfMounts(const Planner& run) {
@@ -35,6 +39,16 @@ Lineage kindsOfMounts(const Planner& run) {
   addCounted(run.stage.counters, kByPath, kinds.by_path);
   addCounted(run.stage.counters, kImage, kinds.images);
   return kinds;
+}
+
+std::vector<uint32_t> stampedMounts(const Planner& run) {
+  std::vector<uint32_t> mounts = run.handover().stamped_mounts;
+  addCounted(run.stage.counters, kStamped, mounts);
+  if (mounts.empty()) return mounts;
+  TableReader objects(run.cache, tableOf(run.stage.tables, kObjectsTable));
+  const std::map<uint32_t, ObjectId> present = mountsIn(objects);
+  std::erase_if(mounts, [&](uint32_t mount) { return !present.contains(mount); });
+  return mounts;
 }
 
 bool idsMayRecur(const Planner& run) {

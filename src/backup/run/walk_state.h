@@ -21,6 +21,8 @@ struct RereadScope {
   bool is_routine = false;        // another will follow, and take what this one has missed
   bool spares_own = false;        // no file on the source's own mount
   std::vector<ObjectId> crossed;  // the tops of the other mounts that a routine one reads, each as a whole
+  std::vector<uint32_t> young;    // those, by mountOfId(), of which it reads the files with no ctime before this:
+  Time young_since;
   bool operator==(const RereadScope&) const = default;
 };
 

@@ -89,6 +89,11 @@ class WindDownSource::WindDownDirectory final : public Directory {
     return outcome;
   }
 
+  Outcome askIfRemoved(ByteView name, bool& is_removed) override {
+    const auto ask = [real = real_](bool& own, ByteView name) { return real->askIfRemoved(name, own); };
+    return source_.ask(Calls::kNames, Wait::kElsewhere, ask, is_removed, name);
+  }
+
   Outcome capture(const DirectoryEntry& entry, const CaptureRequest& request, Capture& capture) override {
     const auto take = [real = real_](Capture& own, const DirectoryEntry& entry, const CaptureRequest& request) {
       return real->capture(entry, request, own);

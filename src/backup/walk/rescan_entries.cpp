@@ -178,6 +178,15 @@ bool provesByStillness(const Walk& walk) {
          (state.wind_down.goes_on || !walk.source.info().trust.frozen());
 }
 
+// Whether its names can have changed since the rescan began, though its times are older.
+bool mayHideChange(const Walk& walk, const Capture& directory) {
+  const WindDownState& wind_down = walk.state.wind_down;
+  const Time began = wind_down.rescan_progress.began;
+  if (walk.source.info().trust.frozen() && wind_down.tonight == began) return directory.misses_names;
+  return directory.misses_names ||
+         (directory.clients_stamp && !isBefore(directory.attributes.ctime, began, kSlowestClient / 1ms));
+}
+
 struct Stillness {
   Outcome outcome;
   Capture status;
@@ -215,8 +224,11 @@ Stillness askStillness(Walk& walk, const Handle& directory, std::optional<Time> 
         rows.row()->stamp <= rescan_progress.stamp || (rows.row()->stamp <= rescan_progress.view_stamp && is_old(0));
     still = is_older ? still || (same && (last.settled || frozen)) : still && same;
   }
-  // Passes compare the names there, but only within one night.
-  still &= !(now.misses_names && walk.state.wind_down.goes_on);
+  // Passes compare the names there, but they serve only one night, and may be cut.
+  if (still && mayHideChange(walk, now)) {
+    step.count(kDisturbedRescanCounter);
+    noteChange(step, directory.id, ChangeSign::kEarlier);
+  }
   if (still) return {{}, std::move(now)};
   const auto predates = [&](Time time) {
     return outcome.ok() &&

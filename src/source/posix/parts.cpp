@@ -138,7 +138,7 @@ void describeOrigin(const Parts& parts, const Node& root, SourceInfo& info) {
         "quotas are not saved, since the kernel's client shows none in a snapshot that is mounted by itself");
   info.trust.all_xattrs &= !hidesXattrs(parts.volume, root);
   info.root_is_frozen = parts.versions->trust() == Trust::Versions::kFrozen;
-  if (traits.times.by_clients && !traits.data_versions) info.undated_writes = SourceInfo::kYoungFiles;
+  if (parts.missesYoungWrites()) info.undated_writes = SourceInfo::kYoungFiles;
   if (traits.times.miss_writes) info.undated_writes = SourceInfo::kAnyFile;
   if (one_root) info.birth = birthOf(parts.volume, root);
   if (struct statfs about{}; traits.local && ::fstatfs(root.fd(), &about) == 0 && about.f_files > 0)

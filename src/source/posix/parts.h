@@ -2,6 +2,7 @@
 
 // Which parts each mount gets. A part is strong only where the filesystem is known to honour it and a probe agrees.
 
+#include "source/posix/gluster.h"
 #include "source/posix/landmarks.h"
 #include "source/posix/views.h"
 
@@ -19,6 +20,10 @@ struct Parts {
   const Traits& traits() const { return volume.traits(); }
   const CephSnapshot* cephSnapshot() const { return view ? view->ceph.get() : nullptr; }
 
+  // As Capture::misses_names and Capture::misses_young_writes.
+  bool missesNames() const { return traits().times.miss_names || status_age >= traits().tick; }
+  bool missesYoungWrites() const { return traits().times.by_clients && !traits().data_versions; }
+
   // Whether its server or its lower layer can lose a disk with no error, and then shows an empty top under the same id.
   bool canTurnBare() const;
   // Of a crossed mount: whether that has happened. It blocks.
@@ -26,6 +31,7 @@ struct Parts {
 
   Volume volume;
   bool recall;
+  Duration status_age = glusterStatusAge(volume.mount());  // as Capture's
   std::optional<ViewFacts> view;
   std::unique_ptr<Identity> identity;
   std::unique_ptr<Versions> versions;

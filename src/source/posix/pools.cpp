@@ -91,8 +91,7 @@ void addBranchesOfMergerfs(const Node& top, const Bytes& inside, int level, Pool
   if (!std::ranges::all_of(told.members, &Pool::Member::is_down)) pool = std::move(told);
 }
 
-// The client tells which of the subvolumes that it spreads files over are up. One with replicas is up while it has all
-// its files. A new subvolume may get an old one's name, so they count by their order among just these bricks.
+// A new subvolume may get an old one's name, so they count by their order among just these bricks.
 Members subvolumesOfGluster(const Mount& mount) {
   uint64_t bricks = 0;
   const Bytes volfile = glusterVolfile(mount);
@@ -101,12 +100,10 @@ Members subvolumesOfGluster(const Mount& mount) {
     if (line.find("option remote-host ") != ByteView::npos || line.find("option remote-subvolume ") != ByteView::npos)
       bricks += hashOf(line);
   }
-  const Bytes state = glusterState(mount, "dht");
   Members subvolumes;
-  for (const absl::string_view line : absl::StrSplit(state, '\n')) {
-    if (!ByteView(line.data(), line.size()).starts_with("subvolume_status[")) continue;
+  for (const GlusterSubvolume& each : glusterSubvolumes(mount)) {
     const uint64_t slot = subvolumes.size();
-    subvolumes.push_back({.slot = slot, .disk = bricks + slot, .is_down = line.back() != '1'});
+    subvolumes.push_back({.slot = slot, .disk = bricks + slot, .is_down = !each.is_up});
   }
   return subvolumes;
 }
@@ -123,7 +120,7 @@ Pool describePool(const Volume& volume, const Node& root, const Bytes& inside, i
   if (!has_top) return pool;
   std::ignore = Dispatcher::guarded([&] {
     if (mount.type == "fuse.mergerfs") addBranchesOfMergerfs(top, inside, level, pool);
-    if (mount.type == "fuse.glusterfs") pool.members = subvolumesOfGluster(mount);
+    if (isGluster(volume.traits())) pool.members = subvolumesOfGluster(mount);
   });
   return pool;
 }

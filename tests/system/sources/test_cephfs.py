@@ -229,13 +229,37 @@ def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, site, slow):
     assert repo.backup(site.source, *VIEWS, *FEW)["files"] == 1
 
 
-@pytest.mark.parametrize("crossed", [
-    False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="open bug: it is not read again there"))])
+def test_no_complete_snapshot_lacks_what_a_slow_client_has_moved_between_the_nights_of_a_rescan(repo, site, slow):
+    deep = "/".join(["deep"] * 60)
+    write(site.users / deep / "run/result")
+    write(site.users / "seen")
+
+    def night(days, *options, code=0):
+        repo.prefix = list(under_clock(f"+{days}d"))
+        return repo("backup", site.source, *FEW, "--json", *options, code=code).summary
+
+    for days in (0.1, 0.2):
+        night(days)
+    write(site.users / "seen", b"by the short night")
+
+    def has_listed_the_root():
+        """The cap allows far fewer calls than it takes to get to the bottom."""
+        summary = night(0.4, "--max-ops", 20, "--stop-at", "5s", code=4)
+        return summary["snapshot"] and repo("dump", "latest", "seen", code=None).out != b""
+    wait_until(has_listed_the_root, "a short night", 400)
+    (slow / deep / "run").rename(slow / "moved")
+    night(0.5, "--stop-at", "1h", "--max-ops", 0, code=None)
+    assert night(2)["verdict"] == "complete"
+    assert {line["files"] for line in repo.json("snapshots") if line["verdict"] == "complete"} == {2}
+
+
+@pytest.mark.parametrize("crossed", [False, True])
 def test_a_write_by_a_client_with_a_slow_clock_is_saved_within_four_periods(repo, site, slow, owned, tmp_path, crossed):
     source, table = (site.source,), "table"
     if crossed:
         (tmp_path / "top/site").mkdir(parents=True)
         owned(Bound, site.source, tmp_path / "top/site")
+        run("sync", write(tmp_path / "top/local", b"not read again"))
         source, table = (tmp_path / "top", "--cross-mounts"), "site/table"
 
     def night(days):

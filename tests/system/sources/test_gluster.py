@@ -7,7 +7,7 @@ import pytest
 
 from conftest import require
 from mounts import Bound, needs_root, unmount
-from odd_sources import FEW, fill, listed, saved
+from odd_sources import FEW, fill, held_at, listed, saved
 from pools import Gluster, under_clock
 from programs import run, wait_until
 from trees import MIB, write
@@ -63,7 +63,6 @@ def test_an_empty_brick_in_the_place_of_another_is_not_taken_for_a_slow_client(r
     assert night(repo, gluster, 1, code=3)["files"] == 20
 
 
-@pytest.mark.xfail(strict=True, reason="open bug: only a file that comes back shows that the brick was not emptied")
 def test_the_doubt_ends_when_a_brick_with_none_of_the_saved_files_is_back(repo, start):
     gluster = start()
     site = fill(gluster.other / "site", 20)
@@ -77,6 +76,29 @@ def test_the_doubt_ends_when_a_brick_with_none_of_the_saved_files_is_back(repo, 
     assert night(repo, gluster, 3, code=None)["verdict"] == "complete"
 
 
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_brick_that_comes_back_empty_is_missed_though_every_directory_has_changed(repo, start, is_renamed):
+    gluster = start()
+    site = fill(gluster.other / "site", 20)
+    if is_renamed:
+        # Such a file stays on its brick, whichever its new name belongs to.
+        for name in os.listdir(gluster.disk.path / "1/site"):
+            (site / name).rename(site / f"new-{name}")
+        for name in os.listdir(gluster.disk.path / "1/site"):
+            if os.getxattr(site, f"dht.file.hashed-subvol.{name}").startswith(b"site-client-1"):
+                (site / name).unlink()
+    files = len(os.listdir(site))
+    assert os.listdir(gluster.disk.path / "1/site")
+    night(repo, gluster, 1)
+    write(site / "newer")
+    (site / "newer").unlink()
+    gluster.stop_brick(1)
+    assert night(repo, gluster, 2, code=3)["files"] == files
+    gluster.start_brick(1)
+    gluster.empty_brick(1)
+    assert night(repo, gluster, 3, code=3)["files"] == files
+
+
 @pytest.mark.xfail(strict=True, reason="open bug: it looks like a brick that has been emptied")
 def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, start):
     gluster = start()
@@ -87,8 +109,7 @@ def test_a_removal_by_a_client_with_a_slow_clock_is_believed(repo, start):
     assert night(repo, gluster, 1)["files"] == 2
 
 
-@pytest.mark.parametrize("cache_seconds", [
-    1, pytest.param(60, marks=pytest.mark.xfail(strict=True, reason="open bug: a long cache keeps the old name"))])
+@pytest.mark.parametrize("cache_seconds", [1, 60])
 def test_a_file_that_another_client_has_renamed_has_only_its_new_name(repo, start, cache_seconds):
     gluster = start(cache_seconds=cache_seconds)
     site = fill(gluster.other / "site")
@@ -98,6 +119,33 @@ def test_a_file_that_another_client_has_renamed_has_only_its_new_name(repo, star
     night(repo, gluster, 2)
     assert {name: saved(repo, name) for name in ("thesis", "f2")} == {"thesis": b"site 0", "f2": b"site 1"}
     assert not {b"f0", b"f1"} & set(repo.paths())
+
+
+def test_a_list_that_names_a_moved_file_takes_it_from_its_old_place_within_the_cache_time(repo, start, tmp_path):
+    gluster = start(cache_seconds=12)
+    site = fill(gluster.other / "site")
+    (site / "private").mkdir()
+    os.link(site / "f1", site / "link")
+    changes = write(tmp_path / "changes", b"from\nend 1\n")
+    night(repo, gluster, 1, "--changes", changes)
+    (site / "f0").rename(site / "private/f0")
+    write(site / "new")
+    changes.write_text("from 1\nlook f0\nlook private/f0\nlook new\nlook f1\nlook link\nend 2\n")
+    assert night(repo, gluster, 2, "--changes", changes, "--rescan-every", 0)["mode"] == "list"
+    assert set(repo.paths()) == {b"f1", b"f2", b"link", b"new", b"private", b"private/f0"}
+
+
+def test_a_directory_that_moves_during_the_walk_is_found_though_the_cache_hides_the_new_times(repo, start):
+    gluster = start(cache_seconds=12)
+    site = gluster.other / "site"
+    write(site / "ann/gate", b"text")
+    fill(site / "ann/data/run")
+    repo.prefix = list(under_clock("+2d"))
+    with held_at(gluster.path / "site/ann/gate", repo, gluster.path / "site", "--json", reads=0) as backup:
+        (site / "ann/data/run").rename(site / "moved")
+    summary = backup.wait().lines("summary")[0]
+    assert (summary["verdict"], summary["files"]) == ("complete", 4)
+    assert saved(repo, "moved/f0") == b"run 0"
 
 
 def test_changed_acls_are_saved_though_they_move_no_time(repo, start, tmp_path):

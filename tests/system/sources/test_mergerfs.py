@@ -132,13 +132,28 @@ def test_a_branch_that_a_sandbox_does_not_show_is_not_taken_for_down(repo, union
     assert night(repo, union.path) == ("complete", 5)
 
 
-@pytest.mark.xfail(strict=True, reason="open bug: a mergerfs is known by its last branch")
-def test_a_crossed_union_that_is_mounted_without_its_last_disk_keeps_that_ones_files(repo, union):
-    source = (union.path.parent, "--cross-mounts")
+@pytest.mark.parametrize("crossed", [False, True])
+def test_a_union_stays_the_same_when_it_is_mounted_with_another_last_disk(repo, union, crossed):
+    source = (union.path.parent, "--cross-mounts") if crossed else (union.path,)
+    for name in ("bob", "cat"):
+        fill(union.disk("b") / name, 1)
     night(repo, *source)
-    union.merged.stop()
-    union.merged = Merged(union.folder / "again", union.system / "a", path=union.path)
-    assert night(repo, *source, code=3) == ("partial", 6)
+    union.mount_again("a")
+    for _ in range(2):
+        assert night(repo, *source, code=3) == ("partial", 8)
+    union.plug("c", fill(union.make_disk("c"), 1))
+    union.mount_again("a", "b", "c")
+    summary = repo.backup(*source, *FEW)
+    assert (summary["verdict"], summary["mode"], summary["files"]) == ("complete", "rescan", 9)
+
+
+def test_a_union_of_other_disks_is_refused(repo, union):
+    night(repo, union.path)
+    for name in ("c", "d"):
+        union.plug(name, union.make_disk(name))
+    fill(union.disk("c") / "ann/data")
+    union.mount_again("c", "d")
+    assert "not the same filesystem" in repo("backup", union.path, *FEW, code=1).stderr
 
 
 def test_a_file_that_is_moved_over_another_on_the_second_disk_during_the_walk_is_found(repo, union):
