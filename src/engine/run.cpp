@@ -102,14 +102,14 @@ bool Run::showsEndOf(const std::string& other) const {
 
 std::optional<Run> findRun(Workspace& workspace, const std::string& name) {
   auto [run, version] = readRecord<Run>(workspace, runKey(name));
-  if (version == Ledger::kAbsent) return std::nullopt;
+  if (run.id.empty()) return std::nullopt;
   return run;
 }
 
 std::vector<Run> listRuns(Workspace& workspace) {
   std::vector<Run> runs;
   for (const auto& [key, value] : listRunRecords(workspace.ledger)) {
-    runs.push_back(openRecord<Run>(workspace, key, value).record);
+    if (Run run = openRecord<Run>(workspace, key, value).record; !run.id.empty()) runs.push_back(std::move(run));
   }
   return runs;
 }
@@ -120,9 +120,9 @@ std::optional<std::vector<Run>> listRunsForCertain(Workspace& workspace) {
   std::vector<Run> runs = listRuns(workspace);
   for (const Run& run : runs) names->erase(run.name);
   for (const std::string& name : *names) {
-    std::optional<Run> run = findRun(workspace, name);
-    if (!run) return std::nullopt;
-    runs.push_back(std::move(*run));
+    auto [run, version] = readRecord<Run>(workspace, runKey(name));
+    if (version == Ledger::kAbsent) return std::nullopt;
+    if (!run.id.empty()) runs.push_back(std::move(run));
   }
   return runs;
 }
@@ -132,6 +132,8 @@ void noteRunName(Workspace& workspace, const std::string& name) {
     const Ledger::Value value = workspace.ledger.get(kRunNames);
     std::optional<RunNames> names = openRunNames(workspace, value);
     if (names && names->contains(name)) return;
+    if (!workspace.is_scratch)
+      prepareSwap(workspace, runKey(name), Ledger::kAbsent, Run{.name = name, .state = Run::kAborted})();
     if (!names) names = listRunNames(workspace.ledger);
     names->insert(name);
     if (prepareSwap(workspace, kRunNames, value.version, *names)()) return;

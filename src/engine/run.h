@@ -66,7 +66,8 @@ std::vector<Run> listRuns(Workspace& workspace);
 // A listing that lacks a run proves nothing, so the ledger also has one key with the name of every run that was ever
 // opened. Nothing unless that key and the record of each of those names have answered.
 std::optional<std::vector<Run>> listRunsForCertain(Workspace& workspace);
-// Adds to that key, before a run of the name is open.
+// Adds to that key, before a run of the name is open. A name there without a record looks like a loss, so it first gets
+// a record without an id, which stands for no run.
 void noteRunName(Workspace& workspace, const std::string& name);
 // Makes that key anew, from a listing.
 void rebuildRunNames(Workspace& workspace);

@@ -32,7 +32,9 @@ class ForgetfulLedger final : public Ledger {
   std::map<std::string, Value> list(const std::string& folder) override { return ledger_->list(folder); }
   void remove(const std::string& key) override { ledger_->remove(key); }
   std::optional<Version> swap(const std::string& key, Version expected, ByteView bytes) override {
-    if (meanwhile && key.starts_with(runKey(""))) {
+    before_swap();
+    // A name's first record stands for no run.
+    if (meanwhile && key.starts_with(runKey("")) && expected != kAbsent) {
       ledger_->swap(key, expected, bytes);
       std::exchange(meanwhile, {})();
     }
@@ -41,6 +43,7 @@ class ForgetfulLedger final : public Ledger {
   }
 
   std::function<void()> meanwhile;
+  std::function<void()> before_swap = [] {};
   std::function<void()> before_swap_of_caps;
 
  private:
@@ -128,6 +131,25 @@ TEST_F(OpenOrResume, ACommandThatIsOvertakenBetweenItsWritesStillGetsItsCaps) {
     const OpenedRun opened = open("late", {}, given);
     EXPECT_TRUE(opened.resumed);
     EXPECT_EQ(applyLimits(workspace_, opened, given).operations_per_second, 7);
+  });
+}
+
+// Its command may be killed at any of those moments, and an erasure or a prune may look.
+TEST_F(OpenOrResume, TheLedgerIsCertainAtEachStepOfANamesFirstRun) {
+  run([&] {
+    rebuildRunNames(workspace_);
+    int steps = 0;
+    ledger_->before_swap = [&] {
+      const std::optional<std::vector<sheaf::Run>> runs = listRunsForCertain(workspace_);
+      EXPECT_TRUE(runs && runs->empty()) << "at step " << steps;
+      EXPECT_FALSE(findRun(workspace_, "name"));
+      ++steps;
+    };
+    open("first");
+    EXPECT_GE(steps, 2);
+    EXPECT_EQ(listRunsForCertain(workspace_).value_or(std::vector<sheaf::Run>()).size(), 1);
+    ledger_->remove(runKey("name"));
+    EXPECT_FALSE(listRunsForCertain(workspace_)) << "a lost record";
   });
 }
 

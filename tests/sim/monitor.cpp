@@ -22,6 +22,7 @@ Monitor::Monitor(Cluster& cluster) : cluster_(cluster), world_(cluster.world) {
 
 void Monitor::watchRun(const std::string& key) {
   const Run run = readRecord<Run>(cluster_.records, key).record;
+  if (run.id.empty()) return;  // see noteRunName()
   const Run before = std::exchange(runs_[run.id], run);
   world_.trace("run {} is at stage {} ({}), state {}", run.id, run.stamp,
                run.live() ? loadStage(cluster_.records, run).name : "", static_cast<int>(run.state));
