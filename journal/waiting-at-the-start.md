@@ -9,7 +9,7 @@
 | `Restart=` in the unit | Not built. It helps no cron job or batch script, and a relative `--stop-at` would begin anew. |
 | More patience in the HTTP client | Not built. The source and directories do not go through it, and some callers count on a quick failure. |
 | Wait around each step of the start | Not built. There are seven, and the next that is added would be forgotten. |
-| **Start the whole night again, until jobs have begun** | Kept. To run the same command again was already safe after any failure. |
+| **Start the whole night again, until jobs have begun** | Kept, and [later](bugs/engine/an-outage-after-an-earlier-run.md) also after that. To run the same command again was already safe after any failure. |
 
 There is one exception to that: a list of changes that came through a pipe cannot be read twice. Once it has been read, the command fails as before.
 

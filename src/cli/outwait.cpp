@@ -22,7 +22,7 @@ bool isKnown(const std::string& location) {
 }
 
 bool isWorthWaiting(const Session& session, const Error& error) {
-  if (error.fault() != Fault::kUnavailable || session.stop_requested || session.has_started_jobs) return false;
+  if (error.fault() != Fault::kUnavailable || session.stop_requested) return false;
   if (dynamic_cast<const WrongRoot*>(&error) != nullptr || dynamic_cast<const UnknownSource*>(&error) != nullptr)
     return false;
   if (session.unlocked().access) return isKnown(session.ledger);

@@ -10,7 +10,7 @@ namespace sheaf {
 Duration patienceAtStart(const std::string& stop_at);
 
 // Repeats `start` while a server is away, and warns. It throws the last failure once the patience is over, at an
-// interrupt, after jobs have been started, if `may_repeat` says no, or if an address may be mistyped.
+// interrupt, if `may_repeat` says no, or if an address may be mistyped.
 void outwaitServers(
     Session& session, Duration patience, const std::function<void()>& start,
     const std::function<bool()>& may_repeat = [] { return true; });

@@ -159,8 +159,12 @@ void finishErasure(Repository& repository, Runner& runner, const std::string& so
   const std::optional<Run> run = findRun(runner.workspace(), eraseRunName(source));
   if (!run || run->state != Run::kDecided) return;
   const RunReport report = runner.join(withParameters(runner.workspace(), *run));
-  if (report.exit != Exit::kComplete)
-    fail(Fault::kUnavailable, "{} must be finished first: {}", run->name, report.failure);
+  if (report.exit != Exit::kComplete) {
+    // The night waits out only what may pass by itself.
+    const Fault fault = report.lacks_room ? Fault::kNoSpace : Fault::kUnavailable;
+    fail(report.exit == Exit::kFailed ? Fault::kFailed : fault, "{} must be finished first: {}", run->name,
+         report.failure);
+  }
   try {
     tidyAfterErasure(repository, report);
   } catch (const Error& error) {

@@ -201,9 +201,14 @@ Exit backUp(Session& session, Options options) {
   std::string message;
   try {
     Exit exit = Exit::kFailed;
+    bool has_begun = false;
     const auto start = [&, given = options] {
-      options = given;
+      const BackupParameters earlier = std::exchange(options, given).parameters;
+      // An earlier try may have published a run, and taken out what that has done.
+      BackupParameters& next = options.parameters;
+      std::tie(next.full, next.rescan) = std::tie(earlier.full, earlier.rescan);
       completeParameters(session, options);
+      if (std::exchange(has_begun, true)) next.date = earlier.date;
       exit = options.dry_run ? tryOut(session, options) : runNight(session, options, output);
     };
     outwaitServers(session, patienceAtStart(options.runner.stop_at), start,

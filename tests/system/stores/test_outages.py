@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from event_clock import hurried
 from stores import test_s3_servers
 from programs import Sheaf, Simfs, simfs, wait_until
@@ -154,6 +155,20 @@ def test_a_source_that_is_away_is_awaited_beside_the_others(owned, repo, tmp_pat
     await_warning(backup)
     simfs("up", source.folder)
     assert [line["verdict"] for line in backup.wait().lines("summary")] == ["complete"] * 2
+
+
+@hurried
+def test_a_night_still_waits_for_its_source_once_it_has_published_an_earlier_run(owned, repo):
+    source = owned(Simfs, "--files", 300, "--sizes", "tiny", "--mds", 1, "--oss", 1)
+    repo.backup(source, *SMALL)
+    HeldRun(repo, "backup", source, "--full", *SMALL).kill()
+    HeldRun(repo, "abort", "--keep").kill()
+    simfs("down", source.folder)
+    backup = repo.start("backup", source, *SMALL)
+    await_warning(backup)
+    simfs("up", source.folder)
+    assert backup.wait().summary["verdict"] == "complete"
+    assert len(repo("snapshots", "--json").lines("snapshot")) == 3
 
 
 @hurried
