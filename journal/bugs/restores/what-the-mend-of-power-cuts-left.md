@@ -12,9 +12,9 @@
 
 **A resumed small restore left directories root's, with mode 1700,** and called them `kept`. The guess was that it needed a second mend, since a finished parent hides an unfinished child on another server. But a child that still has its mark is found, so the first mend above was enough.
 
-**Still open, both only through a mount of simfs.**
+**Left open, both only through a mount of simfs,** and [mended since](power-cuts-below-a-mount.md).
 
 - The mount tells of a new life only at `fsync`, so changes through it still build on lost ones. One of 11 cuts left four directories `kept` with the wrong owner, and an ACL can be lost in the same way. Lustre's and NFS's clients are meant to replay or commit such changes.
 - A name in the tree itself that has lost its object cannot be replaced, and is `failed: File exists`.
 
-**The tests.** `TargetPowerCut.NoChangeIsMadeAfterIt` and `TargetLoss` in `restore_test`, and `test_restore_lost_writes.py`, which has a test that is expected to fail for each open case.
+**The tests.** `TargetPowerCut.NoChangeIsMadeAfterIt` and `TargetLoss` in `restore_test`, and `test_restore_lost_writes.py`.

@@ -39,9 +39,10 @@ int mount(const Options& options) {
   if (fuse_daemonize(options.foreground ? 1 : 0) != 0) failSystem("cannot go into the background");
   const auto lives = std::make_shared<Lives>();
   runOnThreads(options.threads, [&](unsigned) {
-    Client client(
-        url.address,
-        {.patience = kPatience, .note_round_trip = std::bind_front(&CountersFile::note, &counters), .lives = lives});
+    Client client(url.address, {.patience = kPatience,
+                                .attributes_in_one_life = true,
+                                .note_round_trip = std::bind_front(&CountersFile::note, &counters),
+                                .lives = lives});
     Mount handlers(client, nodes);
     session.serve(&handlers);
   });

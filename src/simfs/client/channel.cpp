@@ -49,13 +49,15 @@ uint64_t Channel::submit(size_t start, Op op, Batch& batch, Batch::Reader reader
     calls_.resize(2 * calls_.size());
     std::copy_n(calls_.begin(), end_ - oldest_, calls_.begin() + static_cast<ptrdiff_t>(end_ - oldest_));
   }
+  const bool sets_attributes = options_.attributes_in_one_life && (op == Op::kSetAttributes || op == Op::kSetXattr);
   callAt(end_) = {.batch = &batch,
                   .reader = reader,
                   .result = result,
                   .position = dropped_bytes_ + start,
                   .size = static_cast<uint32_t>(messages_.size() - start),
                   .timed = op >= Op::kLookUp,
-                  .changes = isChange(op)};
+                  .bound_to_lives = sets_attributes || (options_.changes_in_one_life && isChange(op)),
+                  .ended_lives = sets_attributes ? static_cast<uint32_t>(options_.lives->ended()) : 0};
   ++traffic_->submitted;
   ++traffic_->outstanding;
   if (fibers_.size() == 0) fibers_.spawn([this] { run(); });
@@ -191,7 +193,7 @@ void Channel::sendRequests(Stream& stream) {
       Call& call = callAt(number);
       if (!due_again_.empty()) due_again_.pop_front();
       if (call.size == 0) continue;
-      if (call.changes && options_.changes_in_one_life && options_.lives->ended() > 0) {
+      if (call.bound_to_lives && options_.lives->ended() != call.ended_lives) {
         finish(number, EIO);
         dropAnswered();
         timed_.reset();

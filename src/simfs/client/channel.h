@@ -75,7 +75,8 @@ class Channel {
     uint32_t size = 0;      // 0 once it is answered
     bool timed = false;     // it takes a slot of the server
     bool in_window = false;
-    bool changes = false;
+    bool bound_to_lives = false;  // it fails once `ended_lives` is no longer their number
+    uint32_t ended_lives = 0;
     Instant sent;
   };
   struct Refusals {

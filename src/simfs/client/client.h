@@ -48,6 +48,8 @@ struct ClientOptions {
   bool remembers_outages = false;
   // Once a server is found in another life, changes fail with EIO and are not sent: they may build on lost ones.
   bool changes_in_one_life = false;
+  // Likewise, but only for changes of attributes that were asked for before it was found.
+  bool attributes_in_one_life = false;
   // It may shorten the patience with a server that is silent. One that refuses connections gets an eighth of it.
   std::function<Duration()> longest_wait = [] { return Duration::max(); };
   // Told of each request that a server has worked on. Servers are counted from the first metadata server.

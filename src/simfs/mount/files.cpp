@@ -110,7 +110,9 @@ Errno Mount::syncNode(Node node) {
   };
   client_.sync();
   std::move(put_back).Cancel();
-  return unsynced && *unsynced != client_.endedLives() ? EIO : 0;
+  if (unsynced && *unsynced != client_.endedLives()) return EIO;
+  if (unsynced) nodes_.noteDurable(node, *unsynced);
+  return 0;
 }
 
 // Each writer hears of it.
@@ -126,7 +128,7 @@ void Mount::syncDirectory(fuse_req_t request, Node node, int, fuse_file_info* in
   const Errno error = syncNode(node);
   const uint64_t ended = client_.endedLives();
   const bool is_news = error != 0 && (nodes_.isFirstToHear(ended) || directoryOf(info).ended_lives != ended);
-  fuse_reply_err(request, is_news ? error : 0);
+  fuse_reply_err(request, is_news || nodes_.refusesStep(node, ended) ? EIO : 0);
 }
 
 void Mount::release(fuse_req_t request, Node, fuse_file_info* info) {

@@ -4,6 +4,7 @@
 // They charge what a Lustre client would have had to ask (client/cached.h).
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 
 #include "fuse/session.h"
@@ -85,8 +86,12 @@ class Mount {
 
   // xattrs.cpp
   std::vector<Xattr> xattrsOf(Node node);
-  void setAccessAcl(Id id, ByteView acl);
-  void moveAclToMode(Id id, uint32_t mode);
+  // All changes of a node's attributes go through these. See Nodes::noteOpened().
+  Errno takeStep(Node node, absl::FunctionRef<Errno(Id)> call);
+  Errno changeAttributes(Node node, const AttributeChange& change);
+  Errno changeXattr(Node node, ByteView name, std::optional<ByteView> value);
+  void setAccessAcl(Node node, ByteView acl);
+  void moveAclToMode(Node node, uint32_t mode);
   void setLayout(Node node, ByteView text);
   void getXattr(fuse_req_t request, Node node, const char* name, size_t size);
   void listXattrs(fuse_req_t request, Node node, size_t size);

@@ -137,8 +137,8 @@ void Mount::setAttributes(fuse_req_t request, Node node, struct stat* wanted, in
   if (asked(FUSE_SET_ATTR_GID)) change.gid = wanted->st_gid;
   if (asked(FUSE_SET_ATTR_MTIME))
     change.mtime = asked(FUSE_SET_ATTR_MTIME_NOW) ? wallClock().seconds : wanted->st_mtime;
-  if (change.mode || change.uid || change.gid || change.mtime) require(client_.setAttributes(id, change));
-  if (change.mode) moveAclToMode(id, *change.mode);
+  if (change.mode || change.uid || change.gid || change.mtime) require(changeAttributes(node, change));
+  if (change.mode) moveAclToMode(node, *change.mode);
   getAttributes(request, node, info);
 }
 
@@ -208,7 +208,9 @@ void Mount::openDirectory(fuse_req_t request, Node node, fuse_file_info* info) {
   require(error == ENOENT ? ESTALE : error);
   auto opened = std::make_unique<OpenDirectory>(Page(), client_.endedLives());
   info->fh = reinterpret_cast<uint64_t>(opened.get());
-  if (fuse_reply_open(request, info) == 0) std::ignore = opened.release();
+  nodes_.noteOpened(node, opened->ended_lives);
+  if (fuse_reply_open(request, info) != 0) return nodes_.noteClosed(node);
+  std::ignore = opened.release();
 }
 
 void Mount::readDirectory(fuse_req_t request, Node node, size_t size, off_t offset, fuse_file_info* info) {
@@ -242,6 +244,7 @@ void Mount::readDirectory(fuse_req_t request, Node node, size_t size, off_t offs
 
 void Mount::releaseDirectory(fuse_req_t request, Node node, fuse_file_info* info) {
   const std::unique_ptr<OpenDirectory> opened(&directoryOf(info));
+  nodes_.noteClosed(node);
   const Id id = nodes_.idOf(node);
   fuse_reply_err(request, isKernelsOwn(info) ? 0 : serverWith(id).call(Plain<Op::kClose>{id}));
 }

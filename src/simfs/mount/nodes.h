@@ -58,8 +58,42 @@ class Nodes {
   }
   // Whether no fsync has yet failed for a directory since that many lives had ended.
   bool isFirstToHear(uint64_t ended_lives) { return reported_lives_.exchange(ended_lives) != ended_lives; }
+
+  // A directory is in sight while it gets its owner, its ACL and its mode, and each builds on the one before. So if one
+  // may have been lost, the next is refused: for as long as the directory stays open, or else once.
+  void noteOpened(uint64_t node, uint64_t ended_lives) {
+    const std::scoped_lock lock(mutex_);
+    Steps& steps = steps_[node];
+    if (steps.opens++ == 0 && steps.areBroken(ended_lives)) steps.ended_lives.reset();
+  }
+  void noteClosed(uint64_t node) {
+    const std::scoped_lock lock(mutex_);
+    if (const auto found = steps_.find(node); found != steps_.end() && --found->second.opens == 0) tidy(found);
+  }
+  void noteStep(uint64_t node, uint64_t ended_lives) {
+    const std::scoped_lock lock(mutex_);
+    std::optional<uint64_t>& first = steps_[node].ended_lives;
+    first = std::min(first.value_or(ended_lives), ended_lives);
+  }
+  bool refusesStep(uint64_t node, uint64_t ended_lives) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = steps_.find(node);
+    if (found == steps_.end() || !found->second.areBroken(ended_lives)) return false;
+    if (found->second.opens == 0) steps_.erase(found);
+    return true;
+  }
+  // After a sync that has met no loss.
+  void noteDurable(uint64_t node, uint64_t ended_lives) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = steps_.find(node);
+    if (found == steps_.end() || found->second.areBroken(ended_lives) || unsynced_.contains(node)) return;
+    found->second.ended_lives.reset();
+    tidy(found);
+  }
+
   void forget(uint64_t node) {
     const std::scoped_lock lock(mutex_);
+    steps_.erase(node);
     unsynced_.erase(node);
     remade_.erase(node);
     unopened_.erase(node);
@@ -68,12 +102,25 @@ class Nodes {
  private:
   static constexpr uint64_t kRootNode = 1;
 
+  struct Steps {
+    bool areBroken(uint64_t ended_now) const { return ended_lives && *ended_lives != ended_now; }
+
+    std::optional<uint64_t> ended_lives;  // before the first one that is not durable
+    size_t opens = 0;
+  };
+  using StepsByNode = absl::flat_hash_map<uint64_t, Steps>;
+
+  void tidy(StepsByNode::iterator steps) {
+    if (steps->second.opens == 0 && !steps->second.ended_lives) steps_.erase(steps);
+  }
+
   const Id root_;
   const uint64_t holder_;
   std::mutex mutex_;
   absl::flat_hash_map<Id, Name> unopened_;
   absl::flat_hash_map<uint64_t, Id> remade_;
   absl::flat_hash_map<uint64_t, uint64_t> unsynced_;
+  StepsByNode steps_;
   std::atomic<uint64_t> reported_lives_ = 0;
 };
 

@@ -54,19 +54,38 @@ std::pair<uint32_t, bool> modeOfAcl(ByteView acl) {
 
 }  // namespace
 
+Errno Mount::takeStep(Node node, absl::FunctionRef<Errno(Id)> call) {
+  while (true) {
+    const uint64_t ended = client_.endedLives();
+    if (nodes_.refusesStep(node, ended)) return EIO;
+    const Errno error = call(nodes_.idOf(node));
+    if (error == 0) nodes_.noteStep(node, ended);
+    // Otherwise the client has held it back from a server in another life.
+    if (error != EIO || client_.endedLives() == ended) return error;
+  }
+}
+
+Errno Mount::changeAttributes(Node node, const AttributeChange& change) {
+  return takeStep(node, [&](Id id) { return client_.setAttributes(id, change); });
+}
+
+Errno Mount::changeXattr(Node node, ByteView name, std::optional<ByteView> value) {
+  return takeStep(node, [&](Id id) { return client_.setXattr(id, name, value); });
+}
+
 // cp and setfacl set permissions this way, also where there is no ACL to keep.
-void Mount::setAccessAcl(Id id, ByteView acl) {
+void Mount::setAccessAcl(Node node, ByteView acl) {
   const auto [bits, extended] = modeOfAcl(acl);
-  const Errno error = client_.setXattr(id, kAccessAcl, extended ? std::optional(acl) : std::nullopt);
+  const Errno error = changeXattr(node, kAccessAcl, extended ? std::optional(acl) : std::nullopt);
   require(error == ENODATA ? 0 : error);
-  require(client_.setAttributes(id, {.mode = (inodeOf(id).attributes.mode & ~0777U) | bits}));
+  require(changeAttributes(node, {.mode = (inodeOf(nodes_.idOf(node)).attributes.mode & ~0777U) | bits}));
 }
 
 // As Linux's chmod does.
-void Mount::moveAclToMode(Id id, uint32_t mode) {
-  const Attributes before = inodeOf(id).attributes;
+void Mount::moveAclToMode(Node node, uint32_t mode) {
+  const Attributes before = inodeOf(nodes_.idOf(node)).attributes;
   for (const Xattr& xattr : withMode(before, mode).xattrs) {
-    if (std::ranges::count(before.xattrs, xattr) == 0) require(client_.setXattr(id, xattr.name, xattr.value));
+    if (std::ranges::count(before.xattrs, xattr) == 0) require(changeXattr(node, xattr.name, xattr.value));
   }
 }
 
@@ -110,23 +129,22 @@ void Mount::setXattr(fuse_req_t request, Node node, const char* name, const char
   } else if (name == kProjectXattr) {
     uint32_t project = 0;
     require(layout_text::parse({value, size}, project) ? 0 : EINVAL);
-    require(client_.setAttributes(nodes_.idOf(node), {.project = project}));
+    require(changeAttributes(node, {.project = project}));
   } else if (name == kAccessAcl) {
-    setAccessAcl(nodes_.idOf(node), {value, size});
+    setAccessAcl(node, {value, size});
   } else {
     const bool exists = flags != 0 && std::ranges::count(xattrsOf(node), name, &Xattr::name) > 0;
     require(flags == XATTR_CREATE && exists ? EEXIST : flags == XATTR_REPLACE && !exists ? ENODATA : 0);
-    require(client_.setXattr(nodes_.idOf(node), name, ByteView(value, size)));
+    require(changeXattr(node, name, ByteView(value, size)));
   }
   fuse_reply_err(request, 0);
 }
 
 void Mount::removeXattr(fuse_req_t request, Node node, const char* name) {
   const auto change = changing(node);
-  const Id id = nodes_.idOf(node);
   if (ByteView(name) == kSimfsLayoutXattr) {
-    require(client_.setAttributes(id, {.layout = Layout{}}));
-  } else if (const Errno error = client_.setXattr(id, name, std::nullopt)) {
+    require(changeAttributes(node, {.layout = Layout{}}));
+  } else if (const Errno error = changeXattr(node, name, std::nullopt)) {
     // Linux lets an ACL be removed that is not there.
     require(error == ENODATA && ByteView(name).starts_with("system.posix_acl_") ? 0 : error);
   }
@@ -142,7 +160,7 @@ void Mount::setLayout(Node node, ByteView text) {
   const Id id = nodes_.idOf(node);
   Attributes attributes;
   require(client_.stat(id, attributes));
-  if (attributes.type == FileType::kDirectory) return require(client_.setAttributes(id, {.layout = layout}));
+  if (attributes.type == FileType::kDirectory) return require(changeAttributes(node, {.layout = layout}));
   // As on Lustre, asking too late is no error.
   const std::optional<Name> name = nodes_.takeUnopened(id);
   Entry holder;
@@ -180,7 +198,7 @@ void Mount::control(fuse_req_t request, Node node, unsigned command, void*, fuse
   }
   require(command == FS_IOC_FSSETXATTR && input_size == sizeof(fsxattr) ? 0 : ENOTTY);
   const auto change = changing(node);
-  require(client_.setAttributes(id, {.project = static_cast<const fsxattr*>(input)->fsx_projid}));
+  require(changeAttributes(node, {.project = static_cast<const fsxattr*>(input)->fsx_projid}));
   fuse_reply_ioctl(request, 0, nullptr, 0);
 }
 

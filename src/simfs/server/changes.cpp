@@ -100,9 +100,7 @@ Errno Plan::create(const Create& request) {
   if (const Errno error = checkXattrs(attributes.xattrs)) return error;
   if (const Errno error = checkFence(request.fence)) return error;
   Id replaced = 0;
-  if (const Errno error =
-          getFreeName(request.directory, request.name, type == FileType::kDirectory ? &replaced : nullptr))
-    return error;
+  if (const Errno error = getFreeName(request.directory, request.name, replaced)) return error;
   const bool stays_here = attributes.layout.native == kOnParentsServer;
   if (const Errno error = layOut(request, attributes)) return error;
   attributes.mode &= kModeBits;
@@ -129,12 +127,13 @@ Errno Plan::create(const Create& request) {
 }
 
 Errno Plan::link(const Link& request) {
-  if (const Errno error = getFreeName(request.directory, request.name)) return error;
+  Id replaced = 0;
+  if (const Errno error = getFreeName(request.directory, request.name, replaced)) return error;
   Sight file;
   if (const Errno error = getInode(request.id, file)) return error;
   if (file.inode.attributes.type == FileType::kDirectory) return EPERM;
   if (++file.inode.attributes.links > kMaxLinks) return EMLINK;
-  putName(request.directory, request.name, {request.id, file.inode.attributes.type}, 0);
+  putName(request.directory, request.name, {request.id, file.inode.attributes.type}, replaced);
   putInode(std::move(file.inode));
   records.push_back({Record::kLink, time_, request.id, request.directory, Bytes(request.name)});
   return 0;
@@ -179,7 +178,7 @@ Errno Plan::rename(const Rename& request) {
   if (const Errno error = getName(request.directory, request.name, victim)) return error;
   if (const Errno error = getName(request.old_directory, request.old_name, moved)) return error;
   if (moved.id == 0) return ENOENT;
-  if (victim.id != 0 && request.if_taken == Rename::kFail) return EEXIST;
+  if (const Errno error = request.if_taken == Rename::kFail ? checkFree(victim.id) : 0) return error;
   if (victim.id == moved.id) return 0;
   if (request.if_taken == Rename::kExchange) return exchange(request, moved, victim);
   const bool is_directory = moved.type == FileType::kDirectory;
@@ -188,7 +187,8 @@ Errno Plan::rename(const Rename& request) {
     if (const Errno error = refuseLoop(moved.id, request.directory)) return error;
   }
   if (victim.id != 0) {
-    if (is_directory != (victim.type == FileType::kDirectory)) return is_directory ? ENOTDIR : EISDIR;
+    const Errno mismatch = is_directory != (victim.type == FileType::kDirectory) ? checkFree(victim.id) : 0;
+    if (mismatch != 0) return mismatch != EEXIST ? mismatch : is_directory ? ENOTDIR : EISDIR;
     if (const Errno error = dropLink(victim.id)) return error;
   }
   Sight object;

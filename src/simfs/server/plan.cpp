@@ -66,14 +66,18 @@ Errno Plan::getName(Id directory, ByteView name, Entry& entry) {
   return error;
 }
 
-Errno Plan::getFreeName(Id directory, ByteView name, Id* dangling) {
+Errno Plan::getFreeName(Id directory, ByteView name, Id& dangling) {
   Entry entry;
   if (const Errno error = getName(directory, name, entry)) return error;
-  if (entry.id == 0) return 0;
-  if (dangling == nullptr || entry.type != FileType::kDirectory || !wasCreated(entry.id)) return EEXIST;
-  *dangling = entry.id;
+  dangling = entry.id;
+  return checkFree(entry.id);
+}
+
+Errno Plan::checkFree(Id holder) {
+  if (holder == 0) return 0;
+  if (!wasCreated(holder)) return EEXIST;
   Sight sight;
-  const Errno error = getInode(entry.id, sight);
+  const Errno error = getInode(holder, sight);
   return error == ENOENT ? 0 : error == 0 ? EEXIST : error;
 }
 

@@ -64,8 +64,10 @@ class Plan {
   Errno see(uint32_t server, Id id, ByteView name, Sight& sight, bool lock = true);
   Errno checkFence(Id fence) const;
   Errno getName(Id directory, ByteView name, Entry& entry);
-  // A loss of power can leave the name of a new directory without it. With `dangling`, that counts as free.
-  Errno getFreeName(Id directory, ByteView name, Id* dangling = nullptr);
+  // A loss of power can leave a name without its object. That counts as free, and `dangling` gets its id.
+  Errno getFreeName(Id directory, ByteView name, Id& dangling);
+  // EEXIST unless there is no such object.
+  Errno checkFree(Id holder);
   // Of a directory, from all stripes: the latest times, and whether all are empty.
   Errno getInode(Id id, Sight& sight);
   void putName(Id directory, ByteView name, Entry entry, Id previous);
