@@ -25,7 +25,6 @@ Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from tri
 ## Not traced
 
 - When a metadata server falls silent during a night, the judge found 10 to 17 files with two names in the `partial` or `incomplete` snapshot. The next nights were right.
-- A plain user's restore of directories that are closed to their owner can exit with 1.
 - After a power cut, a resumed `--overwrite` once kept a stale hard-linked file as `changed_since`.
 - No sync lies between a restore's note and the change after it, so with several metadata servers the note might be lost alone.
 - A killed `restore --in-order`, followed by a plain restore, leaves its `.sheaf-*` folder.
@@ -44,14 +43,14 @@ On f17cc196 and a crowded machine:
 | `/usr`, and simfs under churn, by the README's commands | Full backups and nights passed, and both restores equalled their sources. One walker was replaced as stuck in the 12 GB of `/usr`. |
 | Five storms on S3, seeds 9101 to 9105 | Four records held. |
 
-**Storm 9104 did not hold.** None of its four finds is traced, and no storm had been run since 0.7.0.
+**Storm 9104 did not hold,** and no storm had been run since 0.7.0. Its record is lost, and the same seed held later. For each find, a cause that fits was found by reading, repeated in a test, and mended.
 
-| Find | What we suspect |
+| Find | Cause |
 |---|---|
-| `restore --overwrite` through the mount replaced a user's edit, the third after the restore began. | [The first second](bugs/restores/writes-close-to-a-restores-steps.md) on a filesystem that tells only whole seconds. The record has no time for the edit. |
-| A watcher found a staging folder inside a project that was in sight, and stopped when a file of it went. | A restore to a mount stages small files there. Whether it may is not settled. |
-| `erase` exited with 1, since "the ledger cannot show that no backup is open". It erased nothing. | Another source's backup was changing the ledger, just after a job had been killed. |
-| A backup that started in an outage gave up after 12 s with exit code 4, as it published. | |
+| `restore --overwrite` through the mount replaced a user's edit, the third after the restore began. | [A slow reading of a clock](bugs/restores/a-slow-reading-dated-edits-back.md) |
+| A watcher found a staging folder inside a project that was in sight, and stopped when a file of it went. | [An erasure had lifted the veil](bugs/restores/an-erasure-lifted-the-veil.md) |
+| `erase` exited with 1, since "the ledger cannot show that no backup is open". It erased nothing. | [A name without its record](bugs/erasing/a-name-without-its-record.md) |
+| A backup that started in an outage gave up after 12 s with exit code 4, as it published. | [It had published an earlier run](bugs/engine/an-outage-after-an-earlier-run.md) |
 
 Two tests failed once each in eight shaken runs. One showed [a restore that never ended](bugs/restores/mounted-anew-between-stages.md). A tester of the new code found [a false success](bugs/stores/a-rotten-segment-got-a-rotten-twin.md), and a cache whose frozen disk held a backup for ever. All are mended.
 

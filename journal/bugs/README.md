@@ -209,6 +209,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Jobs, leads and machines
 
+- [A night gave up on an outage once it had published an earlier run](engine/an-outage-after-an-earlier-run.md)
 - [A cap that was set as a run opened was lost](engine/a-cap-set-as-the-run-opens.md)
 - [A restored ledger brought back a run that a prune had taken for dead](engine/a-dead-run-came-back.md)
 - [A run that the ledger had forgotten was said to have ended](engine/a-forgotten-run-said-to-have-ended.md)
@@ -297,6 +298,10 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Restores
 
+- [A new attempt read a clock slowly, and replaced the first edits](restores/a-slow-reading-dated-edits-back.md)
+- [After an erasure, a restore in order filled its directories in sight](restores/an-erasure-lifted-the-veil.md)
+- [A user's restore exited with 1 if TARGET itself was closed to her](restores/a-target-closed-to-its-owner.md)
+- [Through a mount of simfs, a power cut left directories without their owner or ACL](restores/power-cuts-below-a-mount.md)
 - [A resumed or second restore undid newer work](restores/a-beginning-that-belonged-to-a-command.md)
 - [A dead simfs server put off the beginning of `--overwrite`](restores/a-beginning-that-waited-for-a-server.md)
 - [A stopped restore lost its beginning, and the same command undid edits](restores/a-beginning-that-was-lost.md)
@@ -444,6 +449,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Erasing and extracts
 
+- [`erase` refused to run while another source's first backup opened](erasing/a-name-without-its-record.md)
 - [A class lost months that it should keep for years](erasing/a-class-lost-its-months.md)
 - [A copy that had erased more than its origin took no more pulls](erasing/a-copy-that-had-erased-more-took-no-pulls.md)
 - [An extract lacked what `~lost` kept under a path outside the class](erasing/a-lost-directory-that-had-left-the-class.md)

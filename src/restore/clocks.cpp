@@ -31,9 +31,9 @@ Time timeAt(int64_t nanoseconds) {
 }
 
 // What the clocks that `stamp` has had a probe stamped by showed at `start`, or a little less. A probe may have waited
-// for a server for any time, before or after its stamp, so a slow one is repeated.
+// for a server for any time, before or after its stamp, so a slow one is repeated. The quickest bounds the error.
 using Readings = decltype(ChangeTimes::data);
-Readings shownAt(Instant start, const std::function<Readings(int round, Instant& stamped)>& stamp) {
+Readings shownAt(Instant start, Duration& quickest, const std::function<Readings(int round, Instant& stamped)>& stamp) {
   constexpr int kMostRounds = 3;
   constexpr Duration kQuick = 20ms;
   Readings best;
@@ -42,7 +42,8 @@ Readings shownAt(Instant start, const std::function<Readings(int round, Instant&
     Instant stamped;
     for (const auto& [server, time] : stamp(round, stamped))
       best[server] = std::max<int64_t>(best[server], time - (stamped - start) / 1ns);
-    if (stamped - asked <= kQuick) break;
+    quickest = std::min(quickest, stamped - asked);
+    if (quickest <= kQuick) break;
   }
   return best;
 }
@@ -65,6 +66,12 @@ Time Clocks::lastChange(TargetObject& object, Time ctime) const {
   return timeAt(last);
 }
 
+Time Clocks::latest(Time change, Time began) const {
+  if (!areMany() || began == time()) return change;
+  const Time sum = timeAt(change.nanoseconds + doubt_ns);
+  return {change.seconds + sum.seconds, sum.nanoseconds};
+}
+
 Clocks measureClocks(const std::string& location, const Handle& directory, ByteView name, Instant start) {
   // The restore itself may have been told to leave layouts alone.
   const std::unique_ptr<Target> target = openTarget({location});
@@ -76,10 +83,11 @@ Clocks measureClocks(const std::string& location, const Handle& directory, ByteV
   const std::vector<uint32_t> data_servers =
       make(striped.get(), "wide", wide)->setAttributes(wide).attributes.layout.extents.at(0).servers;
   ChangeTimes shown;
+  std::vector<Duration> errors(stripes, Duration::max());
   // In a striped directory, the number that a name starts with picks the server.
   parallelFor(stripes, kAllServers, [&](size_t i) {
     const Attributes link{.type = FileType::kSymlink, .mode = 0777, .link_target = "."};
-    shown.metadata.merge(shownAt(start, [&](int round, Instant& stamped) {
+    shown.metadata.merge(shownAt(start, errors[i], [&](int round, Instant& stamped) {
       const auto probe = make(striped.get(), fmt::format("{}-{}", i, round), link);
       stamped = now();
       return probe->changeTimes().metadata;
@@ -93,14 +101,15 @@ Clocks measureClocks(const std::string& location, const Handle& directory, ByteV
       stamped = now();
       return file->changeTimes().data;
     };
-    const auto probe = [&] { shown.data.merge(shownAt(start, stamp)); };
+    Duration error = Duration::max();
+    const auto probe = [&] { shown.data.merge(shownAt(start, error, stamp)); };
     try {
       within(kPatience, [&] { tolerate(Fault::kUnavailable, probe); });
     } catch (const TargetError&) {  // NOLINT(bugprone-empty-catch)
       // One that is down or full takes no user's write either, and what it takes later the census shows.
     }
   });
-  return {shown};
+  return {shown, std::ranges::max(errors) / 1ns};
 }
 
 }  // namespace sheaf::restoring

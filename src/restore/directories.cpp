@@ -214,6 +214,8 @@ bool makeDirectory(Context& context, DirectoryTask& task, const std::optional<By
       task.target.stages_locally || (task.depth > 0 && std::ranges::any_of(saved.xattrs, isUnlisted));
   const bool has_stand_in = may_veil && context.scope.wayTo(task.id) != nullptr;
   task.target.veils_below = has_stand_in && !is_border;
+  if (task.target.veils_below && task.depth > 0 && isOwn(task.target.origin))
+    attempt(context, step, task.place, [&] { context.staging.addNote(noteOnVeilBelow(task.target.handle)); });
   if (has_stand_in && is_border && task.depth > 0)
     attempt(context, step, task.place, [&] { discardHiddenCopy(context, task.place); });
   if (isOwn(task.target.origin)) {

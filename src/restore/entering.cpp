@@ -64,6 +64,12 @@ bool wasMadeAsAnother(TargetObject& parent, ByteView name, TargetObject& directo
   return !is_listed;
 }
 
+Bytes noteOnVeilBelow(const Handle& directory) { return "veil below " + formatId(directory.id); }
+
+bool isClosedToThisOwner(const Attributes& directory) {
+  return ::geteuid() != 0 && directory.uid == ::geteuid() && !letsOwnerLookIn(directory.mode);
+}
+
 bool isEmpty(TargetObject& directory) {
   bool empty = true;
   directory.list([&](ByteView name) { return empty = name == "lost+found" || name.starts_with(kStagingPrefix); });

@@ -12,6 +12,11 @@ Attributes unfinishedDirectory(const Layout& layout, const StagingNames& names, 
 // Whether this restore has made the directory under another name, which the target spells alike.
 bool wasMadeAsAnother(TargetObject& parent, ByteView name, TargetObject& directory, const StagingNames& names);
 
+// That a restore has made it in sight, and builds its new subdirectories in the veil.
+Bytes noteOnVeilBelow(const Handle& directory);
+// Whether it is this user's, who may not enter or list it.
+bool isClosedToThisOwner(const Attributes& directory);
+
 // Whether it holds nothing but what a new filesystem does, and staging areas.
 bool isEmpty(TargetObject& directory);
 

@@ -90,14 +90,13 @@ class Entrance {
     return facts;
   }
 
-  // And is no border. To an attempt that starts anew the root is not its own, so only the veil can tell.
+  // And is no border. To an attempt that starts anew the root is not its own, so only a note can tell.
   bool wasMadeByEarlierWave(const TargetObject& parent) {
     if (!context_.scope.wasPassed(task_.id) || becomesBorder(context_, saved_)) return false;
     if (isOwn(parameters_.root.origin)) return true;
     const bool is_border = directory_.liesApartFrom(parent) || becomesBorder(context_, found_) ||
                            std::ranges::any_of(found_.xattrs, isUnlisted);
-    return parameters_.veil.id && !is_border &&
-           context_.staging.hasStandIn(treeInVeil(parameters_), *context_.scope.wayTo(task_.id));
+    return !is_border && context_.staging.hasNote(noteOnVeilBelow(directory_.handle()));
   }
 
   // Nothing unless that pass has made this very directory, or reopened it.

@@ -265,6 +265,8 @@ std::vector<Handle> stagingLocally(const std::vector<File>& files) {
 // The other files of the task can do without one whose server is down.
 void runApart(File& file, Step& step, absl::FunctionRef<void(Step&)> work) try {
   step.runPart(work);
+} catch (const MountAway&) {
+  throw;
 } catch (const Error& error) {
   if (error.fault() != Fault::kUnavailable) throw;
   file.unreachable = error;

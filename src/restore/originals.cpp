@@ -127,7 +127,8 @@ std::optional<Time> Originals::beginningIn(const TargetDirectory& in) const {
 bool Originals::isLater(const TargetDirectory& in, Time time) const {
   const std::optional<Time> began = beginningIn(in);
   time.seconds += in.clock_lag.value_or(0);
-  return began && hasChangedSince(*began, time, {wallClock().seconds + parameters_.clock_ahead});
+  return began && hasChangedSince(*began, parameters_.clocks.latest(time, *began),
+                                  {wallClock().seconds + parameters_.clock_ahead});
 }
 
 bool Originals::isUnchanged(const TargetDirectory& in, TargetObject& object, const Attributes& status) const {

@@ -40,6 +40,16 @@ bool wasMadeForFile(TargetObject& root, const Attributes& found, const RestorePa
   return parameters.record.marks ? markOf(root.attributes()) == parameters.staging.mark() : isEmpty(root);
 }
 
+// All else needs a look into the root. Returns the mode to give back, if it had to be opened to its owner.
+std::optional<uint32_t> openIfClosed(TargetObject& root, Staging& staging, bool first_attempt) {
+  const Attributes found = root.status();
+  if (!isClosedToThisOwner(found) || enter(root, found, Entering::kReopen, found.uid) != Origin::kReopened)
+    return std::nullopt;
+  if (first_attempt && staging.earlierRecord())
+    fail(Fault::kUnavailable, "the target was closed to its owner during this restore, and is now open: repeat it");
+  return found.mode;
+}
+
 // Nothing if the restore must stay out of it.
 std::optional<Origin> enterRoot(TargetObject& root, const SavedRoot& top, RestoreParameters& parameters,
                                 Staging& staging, Originals& originals, bool first_attempt, Overwrite rule) {
@@ -164,6 +174,7 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
     record.snapshot = parameters.snapshot.id;
     const bool first_attempt = !record.since;
     const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
+    const std::optional<uint32_t> closed_mode = openIfClosed(*root, staging, first_attempt);
     std::set<Bytes> unused;
     Originals originals(parameters, staging, unused);
     const std::vector<TargetDirectory> quiet = quietViews(originals, *root, parameters);
@@ -172,6 +183,7 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
     const std::set<Bytes> ways = begins ? originals.lookAtWays(target) : std::set<Bytes>();
     const auto note_root = [&, found = rule == Overwrite::kNever ? Attributes() : root->attributes()] {
       if (rule != Overwrite::kNever && !hasUnfinishedMode(found)) originals.note(*root, found);
+      if (closed_mode) originals.noteClosedMode(*root, *closed_mode);
       for (const Bytes& note : ways) staging.addNote(note);
     };
     const bool began_by_record = parameters.began == record.since;

@@ -15,6 +15,7 @@ namespace restoring {
 constexpr uint32_t kUnfinishedMode = 01700;
 // It may have inherited the setgid bit, and a default ACL may have masked the rest.
 bool hasUnfinishedMode(const Attributes& directory);
+inline bool letsOwnerLookIn(uint32_t mode) { return (mode & 0500) == 0500; }
 
 // Whose a directory of the target is.
 enum class Origin : uint8_t {

@@ -130,7 +130,14 @@ void Staging::restoreTime(TargetObject& root, Time mtime) const {
 std::optional<RestoreRecord> Staging::earlierRecord() {
   std::optional<RestoreRecord> earlier;
   unlessGone([&] {
-    std::unique_ptr<TargetObject> top = openRoot()->lookUp(top_name_);
+    const std::unique_ptr<TargetObject> root = openRoot();
+    std::unique_ptr<TargetObject> top;
+    try {
+      top = root->lookUp(top_name_);
+    } catch (const TargetError& failure) {
+      // Whoever opens it to its owner asks again.
+      if (failure.error != EACCES || !isClosedToThisOwner(root->status())) throw;
+    }
     if (!top || !top->mayBeOwn()) return;
     std::vector<Bytes> areas;
     top->list([&](ByteView name) {
@@ -342,11 +349,6 @@ std::unique_ptr<TargetObject> Staging::openVeil(ByteView tree, ByteView way) {
     veil = next ? requireOwn(std::move(next)) : makePrivate(*veil, name);
   }
   return veil;
-}
-
-bool Staging::hasStandIn(ByteView tree, ByteView way) {
-  std::unique_ptr<TargetObject> found = openVeil(tree);
-  return std::ranges::all_of(splitPath(way), [&](ByteView name) { return (found = found->lookUp(name)) != nullptr; });
 }
 
 void Staging::removeOtherAttempts(ByteView tree) {

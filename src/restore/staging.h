@@ -100,8 +100,6 @@ class Staging {
   Handle makeVeil(ByteView tree);
   // By its name, since another attempt's may have taken its place. With `way`, the stand-in for that directory.
   std::unique_ptr<TargetObject> openVeil(ByteView tree, ByteView way = {});
-  // Whether this attempt or an earlier one has built anything in the veil below that directory.
-  bool hasStandIn(ByteView tree, ByteView way);
   // It first takes over what one of them has built of that tree in its veil, unless `tree` is empty.
   void removeOtherAttempts(ByteView tree);
   // Only their temporary files, for a target that has no room to begin another.

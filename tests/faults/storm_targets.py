@@ -41,7 +41,7 @@ class Round:
         serial, version = int(path.name[1:].partition("~")[0]), next(self.versions)
         with path.open("wb") as file:
             file.write(contents(serial, version))
-        return {"path": str(path.relative_to(self.root)), "serial": serial, "version": version}
+        return {"path": str(path.relative_to(self.root)), "serial": serial, "version": version, "at": time.time()}
 
     def add_stranger(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)

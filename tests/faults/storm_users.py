@@ -47,11 +47,14 @@ def mode_of(serial: int) -> int:
 def inventory(root: Path) -> list[Found]:
     found = []
     for path in filter(Path.is_file, root.rglob("*")):
-        data = path.read_bytes()
+        try:
+            data, mode = path.read_bytes(), path.stat().st_mode
+        except FileNotFoundError:  # It counts as a file that belongs nowhere.
+            data, mode = b"", 0
         numbers = re.match(rb"(\d{15}) (\d{15})\n", data)
         serial, version = map(int, numbers.groups()) if numbers else (0, 0)
         serial = serial if data == contents(serial, version) else 0
-        found.append(Found(str(path.relative_to(root)), serial, version, path.stat().st_mode & 0o7777))
+        found.append(Found(str(path.relative_to(root)), serial, version, mode & 0o7777))
     return sorted(found)
 
 

@@ -21,6 +21,17 @@ TEST(TargetTrouble, AClientThatIsCutOffStopsTheRestoreAndBlamesNoFile) {
   }
 }
 
+// Only that kind of error ends the walker at once. As a server's outage, it would put the file off.
+TEST(TargetTrouble, AMountThatHasGoneIsNoServerOfOneFile) {
+  simulate([&] {
+    Scene scene;
+    scene.make(kRoot, "file");
+    scene.backUp();
+    scene.target->may_take_room = []() -> bool { throw MountAway("gone"); };
+    EXPECT_THROW(scene.restore(), MountAway);
+  });
+}
+
 // On CephFS, a new directory in it would be a snapshot.
 TEST(TargetTrouble, ADirectoryThatTheTargetHasAndDoesNotListIsNotEntered) {
   for (const bool is_listed : {false, true}) {

@@ -15,4 +15,6 @@
 
 A capped `copy` that never gained has [its own entry](../copies/a-capped-copy-never-gained.md).
 
+**Later, by reading.** A task that puts off a file whose server is down did the same for a mount that had gone. No file was blamed, since the next report compares the mounts. Now the walker ends at once, as elsewhere.
+
 **The tests.** `TargetTrouble` in `restore_test`, and `test_restore_passing_states.py`.

@@ -101,6 +101,8 @@ class PosixTarget final : public Target {
     std::unique_ptr<TargetObject> object;
     mounts_.run(1, [&] {
       const auto take = [&](Node node) {
+        // Its owner may not be allowed to enter the root, as its "." takes.
+        if (!node && errno == EACCES && handle.hint.empty()) node = root_.reopen(O_PATH | O_DIRECTORY);
         if (!node && errno != ENOENT && errno != ENOTDIR && errno != ELOOP) refuseErrno();
         if (node) object = makeObject(mounts_, std::move(node), handle.hint);
         const bool same = object && (object->handle().id == handle.id || !object->hasLastingId());

@@ -40,6 +40,23 @@ def test_a_restore_in_order_that_starts_anew_needs_no_room_for_a_second_copy(rep
     assert_same(source, out)
 
 
+def test_after_an_erasure_a_restore_in_order_still_builds_its_new_directories_out_of_sight(repo, tmp_path):
+    source, out = tmp_path / "source", tmp_path / "out"
+    for path in ("p/urgent/file", "p/rest/file", "p/leaver/file"):
+        write(source / path, b"x")
+    snapshot = repo.backup(source, "--name", "home", *ONE)["snapshot"]
+    command = ("restore", snapshot, out, "--in-order", write(tmp_path / "order", b"p/urgent"), *ONE)
+    HeldRun(repo, *command, saved=4).kill()  # the first path has two passes
+    assert (out / "p/urgent/file").exists() and not (out / "p/rest").exists()
+    repo("hold", snapshot, "--release")
+    repo("erase", "--source", "home", "--path", "p/leaver", "--reason", "test", "--everywhere")
+    held = HeldRun(repo, *command, saved=1)
+    assert os.listdir(out / "p") == ["urgent"]
+    held.finish()
+    assert sorted(str(path.relative_to(out)) for path in out.rglob("*")) == [
+        "p", "p/rest", "p/rest/file", "p/urgent", "p/urgent/file"]
+
+
 @pytest.mark.parametrize("urgent", ["a", "b"])
 @pytest.mark.parametrize("in_order", [False, True])
 def test_names_are_linked_to_the_copy_in_sight_and_not_to_a_hidden_one(repo, tmp_path, urgent, in_order):

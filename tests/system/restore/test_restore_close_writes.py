@@ -59,6 +59,32 @@ def test_simfs_tells_the_moment_before_the_beginning_from_the_one_after(repo, ow
 
 
 @needs_root
+@pytest.mark.parametrize("through", ["url", "mount"])
+def test_a_new_attempt_that_reads_a_clock_slowly_keeps_the_first_writes(repo, owned, simfs_up, tmp_path, through):
+    """Its reading is too early, which makes that clock the slowest, and would date all changes back."""
+    cluster = simfs_up("--preset", "empty", "--mds", 2, "--oss", 1, "--clock-skew", -120)
+    top = owned(SimfsMount, cluster).path
+    repo.backup(aged(tree(tmp_path / "source", SAVED, "mine", "untouched")), *ONE)
+    tree(top, b"damaged", "mine", "untouched")
+    simfs("set", cluster, "--clock-skew", 0)
+    command = ("restore", "latest", cluster if through == "url" else top, *OVER, "--no-layouts", *ONE)
+
+    def records():
+        return set(top.glob(".sheaf-*/*-record-*"))
+    first = repo.start(*command, "--max-rate", 1, "--scratch", tmp_path / "lost")
+    earlier = wait_until(records, "the beginning")
+    (top / "mine").write_bytes(b"my work")
+    first.kill()
+    simfs("set", cluster, "--server=mds1", "--latency-us", 100_000)
+    second = repo.start(*command)
+    wait_until(lambda: records() - earlier, "the reading of the clocks", 120)
+    simfs("set", cluster, "--server=mds1", "--latency-us", 150)
+    result = second.wait(code=None)
+    assert [(top / name).read_bytes() for name in ("mine", "untouched")] == [b"my work", SAVED]
+    assert remarks(result) == [("kept", "mine")]
+
+
+@needs_root
 @needs_strace
 def test_on_simfs_even_a_write_that_keeps_the_mtime_is_kept_just_before_the_rename(repo, owned, simfs_up, tmp_path):
     repo.backup(tree(tmp_path / "source", SAVED, "a/file"), *ONE)

@@ -17,17 +17,36 @@ from trees import write
 pytestmark = needs_root
 
 
-def test_a_user_restores_a_directory_that_she_may_not_enter(plain, open_folder):  # noqa: F811
-    data = write(open_folder / "tree/data/file", b"saved").parent
+def back_up_closed(plain, data, mode):  # noqa: F811
+    """Root makes the snapshot, of a directory that belongs to the user of `plain`."""
     back_up_as_nobody(plain, data.parent)
-    data.chmod(0o644)
+    data.chmod(mode)
     plain.prefix, as_nobody = (), plain.prefix
     plain.backup(data.parent, *ONE)
-    run("chown", "-R", "--reference", data, open_folder)
+    run("chown", "-R", "--reference", data, data.parents[1])
     plain.prefix = as_nobody
+
+
+def test_a_user_restores_a_directory_that_she_may_not_enter(plain, open_folder):  # noqa: F811
+    back_up_closed(plain, write(open_folder / "tree/data/file", b"saved").parent, 0o644)
     # A cap gives it checkpoints, and so jobs.
     plain("restore", "latest:/data", open_folder / "back", *ONE, "--max-ops", 100000)
     assert (os.stat(open_folder / "back").st_mode & 0o777, (open_folder / "back/file").read_text()) == (0o644, "saved")
+
+
+@pytest.mark.parametrize("mode", [0, 0o300, 0o644])
+def test_a_user_restores_such_a_directory_in_order_and_repairs_it(plain, open_folder, mode):  # noqa: F811
+    names, back = ("first", "second", "rest"), open_folder / "back"
+    for name in names:
+        write(open_folder / "tree/data" / name, b"saved")
+    order = write(open_folder / "order", b"first\nsecond")
+    back_up_closed(plain, open_folder / "tree/data", mode)
+    in_order, over = ("--in-order", order), ("--overwrite", "always")
+    for options in (in_order, over, (*in_order, *over), ("--path", "rest"), ()):
+        plain("restore", "latest:/data", back, *ONE, *options)
+        assert back.stat().st_mode & 0o7777 == mode
+        assert {path.name: path.read_bytes() for path in back.iterdir()} == dict.fromkeys(names, b"saved")
+        (back / "rest").unlink()
 
 
 def project_of(file):
