@@ -55,6 +55,10 @@ struct Scene {
   std::optional<Instant> planning_began;
   std::optional<Instant> rewriting_began;
   uint64_t background_tasks_begun = 0;
+  // Until the lead notices a lost ledger, a refused shard is dealt again at once. Such starts cost no work.
+  static constexpr Duration kFalseStart = 100ms;
+  uint64_t false_starts = 0;
+  std::map<uint64_t, Instant> last_start;
   Signal background_began;
 };
 
@@ -75,6 +79,8 @@ class BackgroundWorker final : public Worker {
     if (kind == kBackground && winds_down_) return step.count("dropped", range.to - range.from);
     if (kind == kBackground) {
       ++scene_.background_tasks_begun;
+      const auto [last, is_first] = scene_.last_start.try_emplace(range.from, now());
+      scene_.false_starts += !is_first && now() - std::exchange(last->second, now()) < Scene::kFalseStart ? 1 : 0;
       scene_.background_began.notifyAll();
     }
     if (kind == kBackground && range.from == scene_.poison) {
@@ -304,9 +310,10 @@ void backgroundTasksWithoutLedgerWorkload(Simulation& simulation) {
     awaitBackgroundTasks(lost_at);
     loseLedger(simulation, old);
     begun_before = scene.background_tasks_begun;
+    scene.false_starts = 0;
   });
   // A lost ledger costs about one interval, in which each of a machine's two tasks runs some three background tasks.
-  if (begun_before > 70 && scene.background_tasks_begun - *begun_before >= scene.entries)
+  if (begun_before > 70 && scene.background_tasks_begun - *begun_before - scene.false_starts >= scene.entries)
     fail(Fault::kFailed, "all errands were done again");
   if (begun_before > 70) ++world.seen["errands kept"];
 }

@@ -29,6 +29,7 @@ struct Skip {
   Id id = 0;
   Id parent = 0;
   bool of_stand_in = false;
+  Bytes name;
 };
 
 // An id that Sheaf has made up for the copy of something, which it keeps at its path.

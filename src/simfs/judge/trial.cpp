@@ -88,8 +88,15 @@ void Trial::noteAboveUnread(Id id) {
 
 bool Trial::wasTrue(const Skip& skip) const {
   if (skip.reason == "pending" || (skip.reason == "hidden" && !skip.error && unseen(skip.id))) return true;
-  if (skip.error && skip.error_number == EHOSTDOWN)
-    return lackedAServer(history, skip.id, window) || lackedAServer(history, skip.parent, window);
+  if (skip.error && skip.error_number == EHOSTDOWN) {
+    // A lookup also asks the server of what it finds.
+    const auto wasFoundAway = [&](Id id) {
+      const auto isTheName = [&](const Tenure& each) { return each.parent == skip.parent && each.name == skip.name; };
+      return std::ranges::any_of(history.tenures(id, window), isTheName) && history.wasDown(serverOf(id), window);
+    };
+    return lackedAServer(history, skip.id, window) || lackedAServer(history, skip.parent, window) ||
+           (skip.reason == "lookup_failed" && std::ranges::any_of(history.holders(skip.parent, skip.name), wasFoundAway));
+  }
   if (skip.error && skip.error_number == EIO) {
     if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
     // A failed listing stands until one succeeds, and none can once the directory is removed.

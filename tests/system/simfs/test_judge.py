@@ -89,6 +89,21 @@ def test_an_error_does_not_excuse_the_loss_of_a_last_copy(repo, simfs_up, tmp_pa
     assert "lost" in findings(caught.summary)
 
 
+@on_clock
+def test_a_lookup_may_fail_only_if_the_name_leads_to_a_server_that_is_down(repo, simfs_up):
+    filesystem = simfs_up("--files", 3000, "--sizes", "tiny", "--mds", 4, "--oss", 1, "--big-directory", 0)
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 1)
+    root = repo("ls", "latest", "--by-id").stdout.split("\t")[1]
+    names = {int(line["id"], 16) >> 45 & 0xff: line["path"] for line in repo.json("ls", "latest")}
+    simfs("down", filesystem.folder, "mds2")
+    repo.backup(filesystem, "--jobs", 1, "--walkers", 1, "--stop-at", "40s", code=4)
+    simfs("up", filesystem.folder)
+    for server in (0, 2):
+        env = {**repo.env, "LIE": "lookup", "LIE_ABOUT": root, "LIE_NAME": names[server]}
+        caught = simfs("judge", filesystem, "--sheaf", LIAR, env=env, code=None).summary
+        assert ("excuse" in findings(caught)) == (server != 2)
+
+
 def test_the_parts_together_miss_each_lost_object_once(repo, simfs_up):
     filesystem = simfs_up("--files", 3000, "--sizes", "tiny")
     simfs("churn", filesystem, "--files", 500)
