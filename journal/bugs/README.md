@@ -240,6 +240,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Shapes that filled memory](engine/shapes-that-fill-memory.md)
 - [Whoever ends a run concludes it](engine/whoever-ends-a-run.md)
 - [The cache's links took the descriptors that the lead needed](engine/the-cache-took-the-leads-descriptors.md)
+- [One machine that lost its way to S3 slowed the whole backup](engine/most-homes-were-cut-off.md)
 
 ## Stores, ledgers and keys
 
@@ -525,3 +526,4 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Three system tests that failed under load](tests/three-failures-under-load.md)
 - [Two rare seeds of the catch-up](tests/two-rare-seeds-of-the-catch-up.md)
 - [Two tests took one port](tests/two-tests-took-one-port.md)
+- [Checks of 0.7.0 that failed, and were not traced](tests/checks-that-failed-untraced.md)

@@ -193,6 +193,16 @@ TEST(RunCache, AHomeThatHasGoneOrIsSlowCostsAShortWait) {
   }
 }
 
+TEST(RunCache, HomesThatAreCutOffFromTheStoreCostAShortWaitEvenIfTheyAreMost) {
+  simulate(1, [] {
+    CacheScene scene(4, kRoomForAll, "tonight");
+    scene.readScattered(20);
+    for (size_t job = 0; job < 3; ++job) scene.jobs[job].way.delay = 1min;
+    EXPECT_LT(scene.readScattered(3000, 3), 10s);
+    EXPECT_EQ(scene.refusals, 0U);
+  });
+}
+
 // No read waits long enough to stand out.
 TEST(RunCache, AHomeThatIsALittleSlowDoesNotSetThePaceOfLookups) {
   simulate(1, [] {

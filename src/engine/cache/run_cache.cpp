@@ -159,13 +159,13 @@ void RunCache::ask(Peer& peer, Link& link) {
   });
 }
 
-Duration RunCache::medianBeside(const Peer& peer, const std::function<Duration(const Peer&)>& measure) const {
-  std::vector<Duration> others{measure(self_)};
+// Not the median: most homes may lie on one machine that is cut off from the store.
+Duration RunCache::leastBeside(const Peer& peer, const std::function<Duration(const Peer&)>& measure) const {
+  Duration least = measure(self_);
   for (const auto& [id, other] : peers_) {
-    if (other->is_linked && other.get() != &peer) others.push_back(measure(*other));
+    if (other->is_linked && other.get() != &peer) least = std::min(least, measure(*other));
   }
-  std::ranges::sort(others);
-  return others[others.size() / 2];
+  return least;
 }
 
 // A store that is slow for everybody must not be asked twice. The other homes may only seem quick since they hold all
@@ -178,7 +178,7 @@ bool RunCache::isSlow(const Peer& peer) {
   if (!peer.isInUse() || trying_.used() > 0 || !lagsBehind(trials_.value(), trials_.value())) return false;
   self_.store_delay = pages_.storeDelay();
   const auto waitAt = [](const Peer& other) { return std::max(other.wait(), other.delays.value()); };
-  if (!lagsBehind(medianBeside(peer, waitAt), medianBeside(peer, &Peer::detour))) return false;
+  if (!lagsBehind(leastBeside(peer, waitAt), leastBeside(peer, &Peer::detour))) return false;
   const Budget::Lease turn = trying_.take();
   const Instant sent = now();
   try {

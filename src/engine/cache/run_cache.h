@@ -52,7 +52,7 @@ class RunCache final : public SharedReads {
   static std::optional<Bytes> readAt(Peer& peer, SharedReads& source, const SegmentRead& read);
   void keepLink(const std::shared_ptr<Peer>& peer);
   void ask(Peer& peer, Link& link);
-  Duration medianBeside(const Peer& peer, const std::function<Duration(const Peer&)>& measure) const;
+  Duration leastBeside(const Peer& peer, const std::function<Duration(const Peer&)>& measure) const;
   bool isSlow(const Peer& peer);
   void serve();
   void answer(Link& link);
