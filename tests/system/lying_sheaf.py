@@ -130,7 +130,8 @@ def main() -> None:
         printed += claim_a_guard(lie, os.environ["LIE_ABOUT"]) + claim_a_guard("pending", os.environ["LIE_PENDING"])
     elif (command, lie) == ("skipped", "lookup"):
         printed += json.dumps({"type": "skipped", "reason": "lookup_failed", "error": True, "errno": errno.EHOSTDOWN,
-                               "id": "0" * 32, "parent": os.environ["LIE_ABOUT"], "name": os.environ["LIE_NAME"]}) + "\n"
+                               "id": "0" * 32, "parent": os.environ["LIE_ABOUT"],
+                               "name": os.environ["LIE_NAME"]}) + "\n"
     elif (command, lie) == ("skipped", "silence"):
         printed = "".join(line for line in printed.splitlines(True) if os.environ["LIE_ABOUT"] not in line)
     elif (command, lie) == ("snapshots", "proof"):

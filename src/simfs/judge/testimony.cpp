@@ -224,9 +224,10 @@ std::vector<Skip> Testimony::skipped(const std::string& snapshot) const {
     const json line = json::parse(text);
     if (line.at("type") != "skipped") return;
     const auto id = [&line](const char* field) { return parseId(line.at(field).get<std::string>()); };
-    skips.push_back({line.at("reason"), line.at("error"), line.at("errno"), id("id").low, id("parent").low,
-                     isStandIn(id("id") ? id("id") : id("parent")),
-                     line.contains("name_hex") ? fromHex(line.at("name_hex").get<std::string>()) : line.value("name", "")});
+    skips.push_back(
+        {line.at("reason"), line.at("error"), line.at("errno"), id("id").low, id("parent").low,
+         isStandIn(id("id") ? id("id") : id("parent")),
+         line.contains("name_hex") ? fromHex(line.at("name_hex").get<std::string>()) : line.value("name", "")});
   });
   return skips;
 }

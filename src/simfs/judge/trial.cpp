@@ -95,7 +95,8 @@ bool Trial::wasTrue(const Skip& skip) const {
       return std::ranges::any_of(history.tenures(id, window), isTheName) && history.wasDown(serverOf(id), window);
     };
     return lackedAServer(history, skip.id, window) || lackedAServer(history, skip.parent, window) ||
-           (skip.reason == "lookup_failed" && std::ranges::any_of(history.holders(skip.parent, skip.name), wasFoundAway));
+           (skip.reason == "lookup_failed" &&
+            std::ranges::any_of(history.holders(skip.parent, skip.name), wasFoundAway));
   }
   if (skip.error && skip.error_number == EIO) {
     if (history.wasFailing(skip.id, window) || history.wasFailing(skip.parent, window)) return true;
