@@ -18,6 +18,8 @@ constexpr size_t kMaxUnsentBytes = 40 * kMiB;
 constexpr size_t kMaxRunningBytes = 8 * kMiB;
 // A walker whose waiting tasks hold more is *full*. Its job holds them too, and stores them with each checkpoint.
 constexpr size_t kMostWaitingBytes = 8 * kMiB;
+// In an outage all walkers fill at once, so those of a pool share this much for tasks that have failed.
+constexpr size_t kMostFailedBytesInPool = 24 * kMiB;
 constexpr size_t kLeastSharedBytes = 512 * kKiB;
 constexpr uint64_t kIsolatedTasks = 1000;
 // Tasks that wait for a slow server are passed over, so many at a time, until the queue is this long.
@@ -241,7 +243,7 @@ bool TaskRunner::isFull() const { return waiting_bytes_ > kMostWaitingBytes; }
 // than half the mean size. Sizes go wherever tasks go, unlike a memory of what has failed. Some task is always large
 // enough, unless most of the bytes wait for a server that is down.
 bool TaskRunner::chooseNext() {
-  if (failed_bytes_ > kMostWaitingBytes) return passSpawners();
+  if (failed_bytes_ > std::min(kMostWaitingBytes, kMostFailedBytesInPool / daemon_.setup.walkers)) return passSpawners();
   if (!isFull()) return passLaggards();
   const size_t least = waiting_bytes_ / (queue_.size() + deferred_.size()) / 2;
   const auto is_large = [least](const Entry& entry) { return entry.bytes() >= least; };

@@ -24,6 +24,7 @@ struct WalkerSetup {
   bool isolating = false;
   Hangs hangs = Hangs::kNone;
   bool has_cache = false;
+  uint64_t walkers = 1;  // in its pool
 };
 
 struct WalkerOrder {

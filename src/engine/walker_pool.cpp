@@ -11,6 +11,7 @@ WalkerPool::WalkerPool(const PoolSetup& setup, size_t walkers)
     : uploader_(setup.store, setup.reachability, walkers, setup.cache),
       state_{setup, uploader_},
       ahead_(setup.cache, setup.store.requestCostBytes()) {
+  state_.walker.walkers = walkers;
   state_.changed = [this] { feed(); };
   while (walkers_.size() < walkers) walkers_.emplace_back(state_);
 }

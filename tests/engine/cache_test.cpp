@@ -29,10 +29,12 @@ struct CacheScene {
       using ForwardingStore::ForwardingStore;
       Bytes getRange(const std::string& key, uint64_t offset, uint64_t size) override {
         sleepFor(delay + size * delay_of_page / kCachePage);
+        if (is_cut) fail(Fault::kUnavailable, "timed out");
         return inner_.getRange(key, offset, size);
       }
       Duration delay{};
       Duration delay_of_page{};
+      bool is_cut = false;
     };
 
     Job(CacheScene& scene, uint64_t room)
@@ -199,6 +201,27 @@ TEST(RunCache, HomesThatAreCutOffFromTheStoreCostAShortWaitEvenIfTheyAreMost) {
     scene.readScattered(20);
     for (size_t job = 0; job < 3; ++job) scene.jobs[job].way.delay = 1min;
     EXPECT_LT(scene.readScattered(3000, 3), 10s);
+    EXPECT_EQ(scene.refusals, 0U);
+  });
+}
+
+TEST(RunCache, AHomeThatHasMetAnOutageHoldsNoReadUntilItHasReachedTheStore) {
+  simulate(1, [] {
+    CacheScene scene(2, kRoomForAll, "tonight");
+    scene.jobs[0].way.delay = 5s;
+    scene.jobs[0].way.is_cut = true;
+    scene.readScattered(100, 1);
+    for (int look = 0; look < 20; ++look) {
+      sleepFor(7s);
+      EXPECT_LT(scene.readScattered(2, 1) + scene.readScattered(2, 1), 1s);
+    }
+    scene.jobs[0].way.delay = 0s;
+    scene.jobs[0].way.is_cut = false;
+    for (int look = 0; look < 10; ++look) {
+      sleepFor(7s);
+      scene.refusals = 0;
+      scene.readScattered(100, 1);
+    }
     EXPECT_EQ(scene.refusals, 0U);
   });
 }

@@ -19,7 +19,7 @@ constexpr uint64_t kLittleShare = 4;
 // Of the pages that tell how dense the run's reading is.
 constexpr size_t kLeastVisitedPages = 8;
 constexpr size_t kMostVisitedPages = 128;
-// Readers then find out for themselves, and say so.
+// Readers then find out for themselves, and say so. They wait for no fetch until one has succeeded.
 constexpr Duration kRestAfterOutage = 5s;
 
 }  // namespace
@@ -64,6 +64,7 @@ std::optional<Bytes> PageCache::readPart(const Part& part) {
   if (auto bytes = kept_.read(part.object, part.wanted.from, part.wanted.size())) return bytes;
   if (!mayAsk(part.object)) return std::nullopt;
   const std::shared_ptr<Fetch> fetch = joinFetch(part);
+  if (is_cut_off_) return std::nullopt;
   fetch->ended.await([&] { return fetch->has_ended; });
   if (!fetch->bytes) return std::nullopt;
   return fetch->bytes->substr(part.wanted.from - fetch->span.from, part.wanted.size());
@@ -130,9 +131,11 @@ void PageCache::fetch(const Part& part, Page& page, Fetch& fetch) {
     page.was_whole = true;
   }
   fetch.is_sent = true;
+  if (is_cut_off_) rests_until_ = now() + kRestAfterOutage;
   const Instant sent = now();
   fetch.bytes = request(part.object, fetch.span);
   if (!fetch.bytes) return;
+  if (std::exchange(is_cut_off_, false)) rests_until_ = now();
   noteAnswer(fetch.span.size(), now() - sent);
   kept_.keep(part.object, fetch.span.from, fetch.bytes);
 }
@@ -164,6 +167,7 @@ std::shared_ptr<const Bytes> PageCache::request(const std::string& object, const
   } catch (const Error& error) {
     if (error.fault() == Fault::kUnavailable) {
       rests_until_ = now() + kRestAfterOutage;
+      is_cut_off_ = true;
       return nullptr;
     }
   }

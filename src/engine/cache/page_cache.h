@@ -76,6 +76,7 @@ class PageCache final : public SharedReads {
   size_t busy_ = 0;
   std::set<std::string> failed_;
   Instant rests_until_;
+  bool is_cut_off_ = false;
   FetchWindow window_;
   LastingDelay store_delay_;
   std::optional<Duration> quickest_small_;
