@@ -49,6 +49,7 @@ class Calling final : public Program {
   }
 
   size_t width = 32;
+  size_t walkers_in_pool = 1;
   bool foresees = true;  // the server of a task
   size_t padding = 0;
   std::optional<Task> first;
@@ -102,6 +103,7 @@ void runInTurn(Calling& program, std::vector<WindowShare> windows) {
     DeafDaemon stream;
     DaemonConnection daemon{FrameStream(stream), SharedBufferPool()};
     daemon.setup.report_interval_ms = 1000;
+    daemon.setup.walkers = program.walkers_in_pool;
     TaskRunner runner(daemon, program, services, {});
 
     WalkerOrder order{.windows = std::move(windows)};
@@ -161,6 +163,21 @@ TEST(TaskRunner, TasksOfAnySizeDoNotHeapUpForAServerThatIsDown) {
     EXPECT_EQ(program.answered.size(), (2 + each) * kTasksOfEach) << bytes;
     constexpr size_t kLeastMemoryOfATask = 100;
     EXPECT_LE(program.most_spawned, 8 * kMiB / (bytes + kLeastMemoryOfATask) + 2 * program.width * each) << bytes;
+  }
+}
+
+TEST(TaskRunner, TheWalkersOfAPoolShareTheBoundOnWhatWaitsForAServer) {
+  for (const size_t walkers : {8, 32}) {
+    Calling program;
+    program.walkers_in_pool = walkers;
+    program.spawning = kQuick;
+    program.spawned_bytes = 128 * kKiB;
+    program.spawned_fail_for = 500ms;
+    program.width = 2;
+    program.slow_call = 0s;
+    runInTurn(program, {{}, kWide, kWide});
+    EXPECT_EQ(program.answered.size(), 3 * kTasksOfEach);
+    EXPECT_LE(program.most_spawned, 24 * kMiB / walkers / program.spawned_bytes + 2 * program.width) << walkers;
   }
 }
 
