@@ -241,6 +241,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Whoever ends a run concludes it](engine/whoever-ends-a-run.md)
 - [The cache's links took the descriptors that the lead needed](engine/the-cache-took-the-leads-descriptors.md)
 - [One machine that lost its way to S3 slowed the whole backup](engine/most-homes-were-cut-off.md)
+- [In an outage, a job's memory grew with its walkers](engine/each-walker-had-its-own-bound.md)
 
 ## Stores, ledgers and keys
 

@@ -12,6 +12,8 @@
 | None, only the trial | Under 10 s | 289 with 4 jobs: a trial passes the home's queue, so sound homes were given up |
 | The quickest | Under 10 s | 243–261, 262–271, 304 |
 
+That passed its test, but the trial still took 37 s for 13. A home that was given up came back after its rest, and held reads for 2 s again. So a home that has met an outage now refuses at once, until one fetch of its own has succeeded. The trial then took 25 s for 21, on a crowded machine.
+
 **Cost.** Up to two trial reads more for each job, when the store slows down.
 
-**Test.** `RunCache.HomesThatAreCutOffFromTheStoreCostAShortWaitEvenIfTheyAreMost`.
+**Tests.** `RunCache.HomesThatAreCutOff*` and `RunCache.AHomeThatHasMetAnOutage*`.

@@ -16,6 +16,12 @@ When a metadata server died during the rolling rescan, `simfs judge` objected to
 
 **The judge was wrong.** A lookup asks the directory's server, and then that of what it finds. A failed one has no id, so the judge knew only the first. It now finds the name's object in its own history. `test_a_lookup_may_fail_only_if_*` failed without that, and holds it to object for any other name. Today's code lists no errors in that scene.
 
+## A hung source that held up another
+
+The script failed once under heavy load, and here in 2 of 412 runs. It said that a second command still hung, though that one's snapshot was there. A dump at the failure showed that the command had printed its summary and ended. Its process id had been given to a thread of another program within the minute, and the script asks with `kill -0`.
+
+**The check was wrong.** The project's own tests wait for their children.
+
 ## A vault that refused every pull
 
 It was seen once, with an erasure by 0.5.0 in the vault. Three more runs of that seed, each of about 170 simulated days from 0.5.0 to today's code, passed. The trial does not replay exactly, so this stays untraced.
