@@ -80,7 +80,7 @@ class ShardRunner {
   History history_;
   Counters inherited_;
   Checkpoint committed_;
-  bool is_thinned_ = false;  // that lacks all tasks but the merges
+  bool is_thinned_ = false;     // that lacks all tasks but the merges
   size_t committed_bytes_ = 0;  // once this turn has stored it
   FadingPeak commit_duration_{kCommitHalfLife};
   Duration last_commit_took_{};

@@ -243,7 +243,8 @@ bool TaskRunner::isFull() const { return waiting_bytes_ > kMostWaitingBytes; }
 // than half the mean size. Sizes go wherever tasks go, unlike a memory of what has failed. Some task is always large
 // enough, unless most of the bytes wait for a server that is down.
 bool TaskRunner::chooseNext() {
-  if (failed_bytes_ > std::min(kMostWaitingBytes, kMostFailedBytesInPool / daemon_.setup.walkers)) return passSpawners();
+  if (failed_bytes_ > std::min(kMostWaitingBytes, kMostFailedBytesInPool / daemon_.setup.walkers))
+    return passSpawners();
   if (!isFull()) return passLaggards();
   const size_t least = waiting_bytes_ / (queue_.size() + deferred_.size()) / 2;
   const auto is_large = [least](const Entry& entry) { return entry.bytes() >= least; };
