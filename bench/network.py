@@ -13,8 +13,9 @@ import json
 import math
 import os
 import random
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Sequence
 
 import floor
 from dated_site import DatedSite, children_cpu_seconds
@@ -86,12 +87,18 @@ class NetworkSite:
         self.site.pass_day(changes, *self.churn, *seed())
         return self.backup("log", floor.night_operations(self.files, changes), changes, *options, live=live)
 
-    def users_p99(self, load: float, is_near: bool) -> float:
-        """They are beside the servers, or as far from them as Sheaf is."""
+    def users_p99(self, tenths: int) -> Figures:
+        """Beside the servers, and as far from them as Sheaf is. Those who are timed take a hundredth. Other processes
+        make the load, since a client with much outstanding holds its requests back, and would time itself."""
         source = self.site.source
-        place = source.prefix if is_near else ()
-        output = run(*place, BIN / "simfs", "load", source, "--load", load, "--seconds", 12).out
-        return float(json.loads(output)["p99"])
+
+        def p99(load: float, place: Sequence[object]) -> float:
+            output = run(*place, BIN / "simfs", "load", source, "--load", load, "--seconds", 20).out
+            return float(json.loads(output)["p99"])
+
+        users = [(0.005, ()), (0.005, source.prefix)] + [(0.1 - 0.01 / tenths, source.prefix)] * tenths
+        with ThreadPoolExecutor(len(users)) as threads:
+            return dict(zip(("far", "near"), threads.map(lambda each: p99(*each), users)))
 
 
 @contextlib.contextmanager
@@ -159,13 +166,17 @@ def network_users(bench: Bench) -> Figures:
     """On that site, the p99 of users who take a tenth or half of the servers: beside a walk, over that without."""
     with network_site(bench, 12_500_000) as site:
         site.slow_to(OPERATIONS * site.files / FILES)
-        loads = {"tenth": (0.1, False), "half": (0.5, False), "near_tenth": (0.1, True), "near_half": (0.5, True)}
-        alone = {name: site.users_p99(*load) for name, load in loads.items()}
+
+        def timed_users() -> Figures:
+            return {f"{place}_{name}": p99 for name, tenths in (("tenth", 1), ("half", 5))
+                    for place, p99 in site.users_p99(tenths).items()}
+
+        alone = timed_users()
         backup = site.site.repo.start("backup", site.site.source)
         wait_until(lambda: len(backup.lines("checkpoint")) > 3, "the walk")
-        beside = {name: site.users_p99(*load) for name, load in loads.items()}
+        beside = timed_users()
         assert backup.running()
-    return {name: beside[name] / alone[name] for name in loads} | {f"{name}_alone_us": alone[name] for name in loads}
+    return {name: beside[name] / alone[name] for name in alone} | {f"{name}_alone_us": alone[name] for name in alone}
 
 
 def few_changes(bench: Bench) -> Figures:

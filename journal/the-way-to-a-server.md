@@ -2,6 +2,8 @@
 
 **The problem.** Behind the relay of `bench/network.py`, a default walk kept idle servers 60% busy, and waited for its windows. A machine that joined over a slow link cut a run to a third of its pace. [A short queue](a-short-queue.md) had left both open.
 
+The allowance that this entry arrives at has since [given way to soundings](bugs/engine/users-beside-a-quick-server.md).
+
 ## What a trace of the windows showed
 
 We had expected the network's own delay, which the bug names. But requests to the data servers, over the same relay, stayed at 3.3 ms while those to the metadata servers took 4.4.

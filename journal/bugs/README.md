@@ -221,6 +221,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Under a cap, a cut-off machine slows the sound ones (open)](engine/a-cut-off-machine-slows-the-others.md)
 - [A network narrowed the windows](engine/a-network-narrowed-the-windows.md)
 - [Users of a quick server wait far longer beside a run across a network (open)](engine/users-beside-a-quick-server.md)
+- [A network that stalls leaves servers partly idle (open)](engine/a-network-that-stalls.md)
 - [A long call was taken for a hung one](engine/a-long-call-taken-for-a-hung-one.md)
 - [A new lead missed a commit that the ledger had lost](engine/a-new-lead-missed-a-lost-commit.md)
 - [A run was announced before it had a resume point](engine/a-run-had-no-first-resume-point.md)

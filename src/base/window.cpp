@@ -17,6 +17,10 @@ constexpr Duration kJustHeld = 60ms;
 constexpr Duration kLeastPatience = 500ms;
 // A cycle is as long as so many dips.
 constexpr int64_t kDipsInCycle = 10;
+// Of all the walkers that use a server, together.
+constexpr uint64_t kSoundingsInATick = 5;
+constexpr double kLeastPartOfFarWay = 0.6;
+constexpr uint64_t kLeastFarWayUs = 250;
 
 uint64_t wholeMicroseconds(Duration span) { return std::max<int64_t>(span / 1us, 0); }
 
@@ -52,8 +56,8 @@ void LeastTrips::add(const LeastTrips& more) {
   lower(request_us, more.request_us);
 }
 
-double LeastTrips::partOfWay() const {
-  return request_us == 0 ? 0 : std::min(static_cast<double>(way_us) / static_cast<double>(request_us), 1.0);
+bool LeastTrips::isFar() const {
+  return way_us > kLeastFarWayUs && static_cast<double>(way_us) > kLeastPartOfFarWay * static_cast<double>(request_us);
 }
 
 void Delays::add(const SliceSums& more) {
@@ -173,12 +177,29 @@ void Window::noteAnswered(Instant sent, Instant heard, Duration delay, double we
   heard_at_ = heard;
   call_time_ += (heard - sent - call_time_) / 8;
   if (!share_) return;
+  ++unsounded_;
   delays_.busy_us += (heard - sent) / 1us;
   delays_.least.add({.request_us = wholeMicroseconds(delay)});
   note(delays_.own, 1, toSeconds(delay) * 1e6 / weight, delays_.own == DelayKind::kCalls ? heard : sent + delay);
 }
 
-void Window::noteWay(Duration round_trip) { delays_.least.add({.way_us = wholeMicroseconds(round_trip)}); }
+void Window::awaitSounding() {
+  const auto isDue = [this] {
+    return share_ && unsounded_ > 0 && delays_.own == DelayKind::kMetadata && delays_.least.isFar();
+  };
+  // Among many walkers the pause is long, and a newcomer's share does not tell their number. So it is drawn in steps,
+  // which also keeps soundings out of step with the requests.
+  for (Duration mean = kWindowTick;; mean = isDue() ? kWindowTick : kInUse) {
+    sleepFor(mean / 2 + Duration(randomNumber() % mean.count()));
+    if (isDue() && randomNumber() % share_->walkers < kSoundingsInATick) return;
+  }
+}
+
+void Window::noteWay(Duration round_trip) {
+  delays_.least.add({.way_us = wholeMicroseconds(round_trip)});
+  const uint64_t answers = std::exchange(unsounded_, 0);
+  if (share_ && answers > 0) note(DelayKind::kWay, answers, toSeconds(round_trip) * 1e6, now());
+}
 
 void Window::noteLost(size_t count) {
   in_flight_ -= count;

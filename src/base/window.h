@@ -23,6 +23,7 @@ enum class DelayKind : uint8_t {
   kMetadata,  // requests to a metadata server
   kData,      // requests to data servers
   kCalls,     // system calls, each of which may make any requests, and waits in this machine's own queues too
+  kWay,       // *soundings*: exchanges that take none of the server's work. Each counts for the answers since the last.
 };
 
 // A delay counts as if it were that of one small request. This is the weight of one that moves so many bytes.
@@ -47,8 +48,8 @@ struct LeastTrips {
   uint64_t request_us = 0;
 
   void add(const LeastTrips& more);
-  // The part of a request's time that it spends on the way, from 0 to 1.
-  double partOfWay() const;
+  // Whether the way is most of a request's time, and longer than a process takes to wake.
+  bool isFar() const;
 };
 
 // What some walkers have seen of one server since they last said so.
@@ -121,7 +122,8 @@ class Window {
   }
   // A request has held its place from `sent` until `heard`. The server's part of that was `delay`.
   void noteAnswered(Instant sent, Instant heard, Duration delay, double weight = 1);
-  // An exchange that took none of the server's work.
+  // Waits until the way is to be timed again. That is only while a metadata server is in use and seems far.
+  void awaitSounding();
   void noteWay(Duration round_trip);
   // For requests that will get no answer.
   void noteLost(size_t count);
@@ -169,6 +171,7 @@ class Window {
   Instant last_look_;
   Instant look_before_;
   size_t aging_ = 0;
+  uint64_t unsounded_ = 0;  // answers since the last sounding
   Delays delays_;
   Budget queue_{1};
   Signal freed_;

@@ -11,20 +11,20 @@ namespace {
 struct Manner {
   double part;
   double floor;
+  // Across a network requests come in packets, which wait for each other long before the server is full. With a shorter
+  // wait than this, a run leaves it idle for much of the time.
+  double packets;
 };
 constexpr double kUsualPart = 0.14;
 constexpr double kUsualFloor = 1e-3;
-constexpr std::array<Manner, 4> kManners{{{kUsualPart, 0}, {kUsualPart, kUsualFloor}, {0.35, 2e-3}, {0.7, 4e-3}}};
+constexpr std::array<Manner, 4> kManners{
+    {{kUsualPart, 0, 1.3e-3}, {kUsualPart, kUsualFloor, 2.3e-3}, {0.35, 2e-3, 4e-3}, {0.7, 4e-3, 8e-3}}};
 // Reads differ in size, and calls wait for this machine too. So their delays rise long before a server is full.
 constexpr double kLeastPartOfUnevenWork = 0.3;
-// Across a network requests travel in packets, which wait for each other and for the hosts on their way long before the
-// server is full. So the run may also add this part of the way, which the server's users have to go too.
-constexpr double kPartOfWay = 0.6;
-// The way's part of a request up to which a server is near, and from which it is far.
-constexpr std::pair kDistances{0.6, 0.9};
-// The rest of a request, in microseconds, up to which a server is quick, and from which it is slow. Few go in a packet
-// to a slow one.
-constexpr std::pair kOwnTimes{250.0, 600.0};
+// Packets are the larger the longer the way, up to about this one.
+constexpr double kLongWay = 3e-3;
+// A server's own time, up to which it is quick, and from which it is slow. Few requests go in a packet to a slow one.
+constexpr std::pair kOwnTimes{250e-6, 600e-6};
 // Beyond this factor over the base, a dip would not drain the queue.
 constexpr double kMostOverBase = 1.8;
 
@@ -96,6 +96,10 @@ void WindowControl::hear(const Delays& delays, double weight) {
   if (delays.counters_every_us > 0)
     counters_every_ += (static_cast<int64_t>(delays.counters_every_us) * 1us - counters_every_) / 16;
   for (const SliceSums& each : delays.slices) {
+    if (each.kind == DelayKind::kWay) {
+      way_.hear(each, weight);
+      continue;
+    }
     if (each.kind == own_) answers_ += weight * static_cast<double>(each.count);
     const int64_t dip = nextDip(each.slice, dip_slices_);
     if (terms_.pace == Pace::kGreedy || each.slice < dip) {
@@ -132,17 +136,29 @@ double WindowControl::baseOf(DelayKind kind) const {
 
 // The wait that a pace other than the greedy one may add, however near the server is.
 double WindowControl::shortWait(DelayKind kind) const {
-  auto [part, floor] = kManners.at(static_cast<size_t>(terms_.pace));
-  if (kind != DelayKind::kMetadata) part = std::max(part, kLeastPartOfUnevenWork);
-  return std::max(baseOf(kind) * std::min(part * gauge(kind).tail(), kMostOverBase - 1), floor - baseOf(kind));
+  const Manner& manner = kManners.at(static_cast<size_t>(terms_.pace));
+  const double part = kind == DelayKind::kMetadata ? manner.part : std::max(manner.part, kLeastPartOfUnevenWork);
+  return std::max(baseOf(kind) * std::min(part * gauge(kind).tail(), kMostOverBase - 1), manner.floor - baseOf(kind));
+}
+
+// What is left of the least request without the way, in seconds.
+double WindowControl::ownTime() const {
+  return static_cast<double>(least_.request_us - std::min(least_.way_us, least_.request_us)) / 1e6;
+}
+
+// The way as it is now, and a wait that does not grow with it beyond the noise of its timing.
+double WindowControl::aimByWay() const {
+  const Manner& manner = kManners.at(static_cast<size_t>(terms_.pace));
+  const double way = way_.usual();
+  const double for_noise = (way + ownTime()) * (1 + std::min(manner.part * way_.tail(), kMostOverBase - 1));
+  return std::max({way + manner.packets * std::min(way / kLongWay, 1.0), for_noise, manner.floor});
 }
 
 // The delay that such a pace allows.
 double WindowControl::aimOf(DelayKind kind) const {
-  const double own_us = static_cast<double>(least_.request_us) - static_cast<double>(least_.way_us);
-  const double far_and_quick = placeIn(kDistances, least_.partOfWay()) * (1 - placeIn(kOwnTimes, own_us));
-  const double of_way = terms_.pace == Pace::kGentle ? 0 : kPartOfWay * far_and_quick;
-  return baseOf(kind) + std::max(shortWait(kind), of_way * baseOf(kind));
+  const double by_dips = baseOf(kind) + shortWait(kind);
+  if (kind != own_ || !way_.hasRead() || !least_.isFar()) return by_dips;
+  return std::lerp(aimByWay(), by_dips, placeIn(kOwnTimes, ownTime()));
 }
 
 // The *room* is by how much the delay may yet grow, as a logarithm. Calls that do not steer still have their ceiling.
@@ -173,6 +189,7 @@ bool WindowControl::mayGrow() const {
 // Whether there is news of a kind that steers.
 bool WindowControl::readGauges() {
   if (std::max(window_, in_flight_ / 2) > kLeastWindowAtCeiling) was_wide_at_ = now();
+  way_.read();
   bool has_news = false;
   for (const DelayKind kind : kAllKinds) {
     DelayGauge& of = gauge(kind);
@@ -273,6 +290,7 @@ void WindowControl::tick(const Terms& terms) {
   terms_ = terms;
   if (terms.walkers == 0) {
     for (DelayGauge& each : gauges_) each.dropFresh();
+    way_.dropFresh();
     busy_ = answers_ = 0;
   } else if (readGauges()) {
     cutLongQueue();

@@ -6,6 +6,9 @@
 // It has one rule: the delay may be a little longer than its *base*, which is the delay in the run's dips. A queue so
 // short keeps an idle server full, and is all that the users of a shared one get. So nobody need know which it is. What
 // the network or the users add is in the base too.
+//
+// Of a far and quick server, dips cannot tell a queue from the way. There the way is timed by itself, and stands in for
+// the base (journal/bugs/engine/users-beside-a-quick-server.md).
 
 #include <array>
 #include <span>
@@ -62,6 +65,8 @@ class WindowControl {
   bool steers(DelayKind kind) const;
   double baseOf(DelayKind kind) const;
   double shortWait(DelayKind kind) const;
+  double aimByWay() const;
+  double ownTime() const;
   double aimOf(DelayKind kind) const;
   double roomOf(DelayKind kind) const;
   double harmlessWindow(DelayKind kind) const;
@@ -84,6 +89,7 @@ class WindowControl {
   double uncut_window_ = 16;        // when it last had room
   double stride_ = kLongestStride;  // by how much the window has grown with hardly a cut, as a logarithm
   std::array<DelayGauge, kKinds> gauges_;
+  DelayGauge way_;
   LeastTrips least_;
   std::array<double, kKinds> rooms_{};  // over the last readings; see roomOf()
   Instant first_read_at_;

@@ -88,7 +88,7 @@ class Site {
         walker.end.notify = [] {};
         run.relay.add(walker.end);
         walker.throttle.shareWindows(std::vector<WindowShare>());
-        if (!scene_.mounted && scene_.greets) walker.throttle.window(kServer).noteWay(scene_.network);
+        if (!scene_.mounted && scene_.greets) fibers.spawn([this, &walker] { sound(walker); });
         if (scene_.mounted && scene_.has_counters) walker.throttle.countBy([this] { return counters_; });
         fibers.spawn([&run, &walker] { report(run, walker); });
         for (size_t i = 0; i < 1 + scene_.wanted / scene_.walkers; ++i) fibers.spawn([this, &walker] { work(walker); });
@@ -149,15 +149,29 @@ class Site {
     return ends - now();
   }
 
+  Duration drawWay() const {
+    const bool stalled = now().time_since_epoch() / 40ms % scene_.spells == 0;
+    const double crowd =
+        std::clamp(10.0 * static_cast<double>(in_flight_) / static_cast<double>(scene_.wanted), 1.0, 5.0);
+    const double way = ((stalled ? 10 : 1) + uniform()) * std::exp(scene_.jitter * normal());
+    return times(scene_.network, way * (scene_.crowds ? (crowd + 3) / 4 : 1)) + gust_;
+  }
+
+  void sound(Walker& walker) const {
+    for (Window& window = walker.throttle.window(kServer);; window.awaitSounding()) {
+      const Instant sent = now();
+      sleepFor(drawWay());
+      if (now() < runs_again_at_) sleepFor(runs_again_at_ - now());
+      window.noteWay(now() - sent);
+    }
+  }
+
   void ask() {
     const Instant sent = now();
-    const bool stalled = now().time_since_epoch() / 40ms % scene_.spells == 0;
     const Duration service = times(drawService(), sort_);
-    const double crowd =
-        std::clamp(10.0 * static_cast<double>(++in_flight_) / static_cast<double>(scene_.wanted), 1.0, 5.0);
-    most_in_flight_ = std::max(most_in_flight_, in_flight_);
-    const double way = ((stalled ? 10 : 1) + uniform()) * std::exp(scene_.jitter * normal());
-    sleepFor(book(service) + times(scene_.network, way * (scene_.crowds ? (crowd + 3) / 4 : 1)) + gust_);
+    most_in_flight_ = std::max(most_in_flight_, ++in_flight_);
+    const Duration way = drawWay();
+    sleepFor(book(service) + way);
     --in_flight_;
     if (sent > began_ + 100ms && sent < began_ + scene_.slow_opening) sleepFor(scene_.service / 2);
     if (now() < runs_again_at_) sleepFor(runs_again_at_ - now());

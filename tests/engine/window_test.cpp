@@ -106,7 +106,37 @@ TEST(Window, UsersBesideAQuickServerHardlyNoticeAFarRun) {
                     .measured = 1s};
   const double times_as_long = harm(scene, play(scene));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(times_as_long, 2.5), "times_as_long");
-  EXPECT_LT(times_as_long, 35);
+  EXPECT_LT(times_as_long, 30);
+}
+
+TEST(Window, TheQueueAtAQuickServerDoesNotGrowWithTheWay) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    std::mt19937_64 random(seed);
+    const Seen seen = play({.walkers = size_t{2} << random() % 6,
+                            .wanted = 2048,
+                            .load = 0.05 * static_cast<double>(1 + random() % 3),
+                            .slots = 2 + random() % 6,
+                            .service = 100us + random() % 120 * 1us,
+                            .network = 1ms + random() % 9000 * 1us,
+                            .spells = INT64_MAX,
+                            .warm_up = 3s,
+                            .measured = 1s,
+                            .seed = seed});
+    EXPECT_LT(seen.users_p99, 8ms) << "seed " << seed;
+    EXPECT_GT(seen.share, 0.85) << "seed " << seed;
+  }
+}
+
+// Open: journal/bugs/engine/a-network-that-stalls.md.
+TEST(Window, ANetworkThatOftenStallsLeavesNoServerIdle) {
+  for (const Duration service : {Duration(150us), Duration(1500us)}) {
+    Scene scene{.wanted = 1024, .load = 0.01, .slots = 6, .service = service, .network = 3ms, .lateness = 40ms};
+    const double share = play(scene).share;
+    scene.pace = Pace::kGreedy;
+    const double of_greedy = share / play(scene).share;
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(of_greedy, 0.9), "of_greedy");
+    EXPECT_GT(of_greedy, 0.5);
+  }
 }
 
 TEST(Window, ASlowServerGetsNoLongerQueueForBeingFar) {

@@ -28,7 +28,6 @@ constexpr int kSilentTicks = 10;
 // Then it is the connection that has died.
 constexpr int kSilentTicksOfTheLiving = 12 * kSilentTicks;
 constexpr Duration kProbePause = 100ms;
-constexpr std::array<Duration, 5> kPausesOfTimingTheWay{500ms, 500ms, 1s, 2s, 4s};
 constexpr uint32_t kLeastRefusals = 4;
 constexpr int kRefusalsInAWait = 8;
 
@@ -141,15 +140,20 @@ void Channel::converse() {
   const absl::Cleanup leave_window = [this] {
     if (window_ != nullptr) window_->noteLost(std::exchange(in_window_, 0));
   };
-  // The first greeting falls into the crush of a run's start, so the way is timed again.
-  const auto time_way = [this] {
-    for (const Duration pause : kPausesOfTimingTheWay) {
-      sleepFor(pause);
-      if (window_ != nullptr && window_->limited()) isAlive();
-    }
-    Signal().wait();
-  };
-  race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*stream, *reader); }, [this] { watch(); }, time_way});
+  race({[&] { sendRequests(*stream); }, [&] { receiveReplies(*stream, *reader); }, [this] { watch(); },
+        [this] { window_ == nullptr ? Signal().wait() : soundWay(); }});
+}
+
+// Replies on one connection wait for each other, so it takes another.
+void Channel::soundWay() const {
+  while (true) {
+    window_->awaitSounding();
+    tolerate(Fault::kUnavailable, [this] {
+      const std::unique_ptr<Stream> stream = options_.network->connect(peer_.address);
+      MessageReader reader(*stream);
+      while (within(options_.patience, [&] { greet(*stream, reader); })) window_->awaitSounding();
+    });
+  }
 }
 
 uint64_t Channel::greet(Stream& stream, MessageReader& reader) const {

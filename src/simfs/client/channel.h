@@ -95,6 +95,7 @@ class Channel {
   void converse();
   // Returns the server's life, or 0 if it is of a release that does not tell.
   uint64_t greet(Stream& stream, MessageReader& reader) const;
+  void soundWay() const;
   void failAll(const std::exception_ptr& failure);
   void refuseUntilAlive(const std::exception_ptr& failure);
   void sendRequests(Stream& stream);
