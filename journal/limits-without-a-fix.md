@@ -32,6 +32,7 @@ So no live scan keeps both promises. A view does. [The one guard](true-rights-an
 | A write through a replaced file's descriptor | None came. | It came after the last check. |
 | A change before a restore's first look | It is older damage. | It is new work, stamped by a slow clock. |
 | [A disk that is away](../tests/store/unreadable_test.cpp) | It comes back after Sheaf has given up. | It is lost. |
+| [An unread name that changes hands](bugs/lost-and-kept/an-unread-name-that-changed-hands.md), where ids go by path | A saved file was renamed over it, and written. | That file was deleted, and the unread one written. |
 | A moved file, where ids go by path | `mv` | `cp -p` and `rm` |
 | Slow scrambling of a vault's origin | Users rewrite that share of their files. | Ransomware does. |
 

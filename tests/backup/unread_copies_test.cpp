@@ -120,16 +120,53 @@ TEST_P(UnreadCopies, OutlastARenameOverAnotherUnreadFile) {
   }
 }
 
-// A known issue: that looks like a write to the other file, and the removal of this one.
+// A known issue if it is written again: that looks like a write to the other file, and the removal of this one.
 TEST_P(UnreadCopies, OutlastARenameOverAnotherUnreadFileAfterAWrite) {
+  for (const bool writes_again : {false, true}) {
+    afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+      obstruct(filesystem.make({project, "new"}, FileType::kRegular));
+      saveAnew();
+      filesystem.write(file);
+      obstruct(file);
+      filesystem.rename({project, "0"}, {project, "new"});
+      if (writes_again) filesystem.write(file);
+      for (int nights = 0; nights < 3; ++nights) EXPECT_LE(night(), 3);
+      if (!writes_again) EXPECT_TRUE(hasCopy());
+      if (writes_again) EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hasCopy()), "hasCopy");
+    });
+  }
+}
+
+// A known issue unless the new file is the shorter: that looks like this one, read at last, and another that is new.
+TEST_P(UnreadCopies, OutlastAMoveWhileTheyKeepBeingWrittenAndAnotherFileTakesTheName) {
+  for (const bool is_shorter : {true, false}) {
+    afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+      obstruct(file);
+      filesystem.rename({project, "0"}, {project, "log"});
+      night();
+      sleepFor(1h);
+      filesystem.write(file, /*resize=*/is_shorter);
+      night();
+      sleepFor(1h);
+      filesystem.write(file);
+      filesystem.rename({project, "log"}, {project, "log.1"});
+      filesystem.make({project, "log"}, FileType::kRegular);
+      for (int nights = 0; nights < 3; ++nights) EXPECT_LE(night(), 3);
+      if (is_shorter) EXPECT_TRUE(hasCopy());
+      if (!is_shorter) EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hasCopy()), "hasCopy");
+    });
+  }
+}
+
+TEST_P(UnreadCopies, CostOneSnapshotThoughTheyAreReplacedEachDay) {
   afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
-    obstruct(filesystem.make({project, "new"}, FileType::kRegular));
-    saveAnew();
-    filesystem.write(file);
-    obstruct(file);
-    filesystem.rename({project, "0"}, {project, "new"});
-    night();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(hasCopy()), "hasCopy");
+    for (int number = 0; number < 8; ++number) {
+      sleepFor(1h);
+      obstruct(filesystem.make({project, "state.tmp"}, FileType::kRegular));
+      filesystem.rename({project, "state.tmp"}, {project, "state"});
+      filesystem.remove({other, std::to_string(number)});
+      EXPECT_LE(night(), 2);
+    }
   });
 }
 

@@ -12,7 +12,7 @@
 To rescan: lists name removed temporary files every night.
 
 **What cannot be mended.** A link that is made, written through and removed between two runs leaves the same list, and the same answer at that path, as a temporary file. Only a look at every file tells them apart,
-so every list of events would be a rescan. The manual counts such a file as left out of the list. `ChangeList.AFileIsReadThoughTheLinkThatItNamesHasComeAndGone` expects the failure.
+so every list of events would be a rescan. In one history a job makes `b/tmp`, writes it and removes it. In the other `b/tmp` is a link to the saved `a/0`. Both lists say `look b/tmp`, both lookups say that it is absent, and `b` has new times in both. `a` has not changed. Only the status of `a/0` differs, and any saved file could be that one, since its count of links is what it was. The manual counts such a file as left out of the list. `ChangeList.AFileIsReadThoughTheLinkThatItNamesHasComeAndGone` expects the failure.
 
 **Cost.** A night whose list names an excluded path reads the catalog's objects once, and takes a status of each file with unsaved links. A list that root makes for a plain user's backup, with paths in excluded directories that this user
 cannot search, makes each such night as dear as a rescan. A night that closes before these looks lists the root as pending.

@@ -16,6 +16,18 @@
 
 **Cost.** No request to the source. One lookup in the last catalog for each unread file whose id does not last. One more snapshot can stay for a night. An unreadable file that is replaced each night by one with an old mtime keeps each snapshot, as a new unreadable file each night does already.
 
-**Left.** A file that was written since the last backup and then takes an unread name, or is written as it moves on a second time. Nothing that such a mount shows tells that from the plain cases. The same holds if both files have one size and mtime. `OutlastARenameOverAnotherUnreadFileAfterAWrite` expects the failure.
+**Files that are written too.** Two more signs tell these from a write:
 
-**Tests.** `UnreadCopies.OutlastARenameOverAnotherUnreadFile` and `OutlastAMoveWhileAnotherFileTakesTheName`; two tests beside them count the snapshots that the plain cases keep. The last two of `test_blind_places.py` use a real mount.
+- A file that was written and then renamed over an unread name has a ctime after its mtime. So has each file that is saved by a rename, and one of those that no night can read would keep every snapshot. So it counts only if a saved file has gone from the same directory. The lead looks through at most 16,384 of its names.
+- A file that keeps being written does not shrink, as a rule. If its name now has a shorter one, as after the rotation of a log, the doubt passes on.
+
+**What no rule can mend.** In each row both histories answer every call alike, since such a mount tells a file only by its path, size and times.
+
+| One history | The other |
+|---|---|
+| The saved `a` is renamed over the unread `b`, and written there. | `a` is deleted, and `b` is written. |
+| The unread `log` is written, and renamed to `log.1`. A new `log` gets at least its old size. | `log` is written and closed, and a new `log.1` cannot be read. |
+
+The right ones happen every night beside any busy file. To keep the copy for the left ones is to keep every snapshot, or one for ever. The same holds if both files have one size and mtime. Also left is a written file that comes from another directory, which only a user's every deletion would show. `OutlastARenameOverAnotherUnreadFileAfterAWrite` and `OutlastAMoveWhileTheyKeepBeingWrittenAndAnotherFileTakesTheName` each pass for the sign, and expect the failure without it.
+
+**Tests.** `UnreadCopies.OutlastARenameOverAnotherUnreadFile` and `OutlastAMoveWhileAnotherFileTakesTheName`; three tests beside them count the snapshots that the plain cases keep. The last two of `test_blind_places.py` use a real mount.
