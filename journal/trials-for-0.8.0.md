@@ -24,7 +24,6 @@ Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from tri
 
 ## Not traced
 
-- When a metadata server falls silent during a night, the judge found 10 to 17 files with two names in the `partial` or `incomplete` snapshot. The next nights were right.
 - After a power cut, a resumed `--overwrite` once kept a stale hard-linked file as `changed_since`.
 - No sync lies between a restore's note and the change after it, so with several metadata servers the note might be lost alone.
 - A killed `restore --in-order`, followed by a plain restore, leaves its `.sheaf-*` folder.

@@ -47,6 +47,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [Hints that led nowhere were passed over](changing-trees/hints-that-led-nowhere.md)
 - [A list is stored before its run is open](changing-trees/list-before-its-run.md)
 - [A file that was renamed after the list was in no snapshot of that night](changing-trees/lists-on-a-live-tree.md)
+- [The judge found files with two names behind a frozen server](changing-trees/two-names-behind-a-frozen-server.md)
 - [A file had more names than links, and was not pending](changing-trees/more-names-than-links.md)
 - [A file got new bytes under its old owner and mode](changing-trees/new-bytes-under-an-old-owner.md)
 - [A cut night kept new secrets at an old, public place](changing-trees/new-secrets-at-an-old-place.md)

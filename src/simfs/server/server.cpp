@@ -6,6 +6,7 @@
 namespace sheaf::simfs {
 namespace {
 
+constexpr Duration kLeastFreeze = 2s;
 constexpr size_t kParcelReplies = 256;
 constexpr size_t kParcelBytes = 256 * kKiB;
 constexpr uint32_t kMaxSlots = 1'000'000;
@@ -34,6 +35,7 @@ void Server::run(Listener& listener) {
   Group fibers;
   start(fibers);
   fibers.spawn([this] { syncOnDemand(); });
+  fibers.spawn([this] { noteFreezes(); });
   fibers.spawn([&] {
     while (true) fibers.spawn([this, stream = std::shared_ptr(listener.accept())] { serve(*stream); });
   });
@@ -146,6 +148,16 @@ void Server::noteFaults(bool upsets_log, std::optional<Stamp> down_since) {
   FaultEvent event{settings_.failed_files, upsets_log, down_since};
   for (const FailedStripe& stripe : settings_.failed_stripes) event.failing.push_back(stripe.directory);
   journal_.add(Note::kFault, nextStamp(), event);
+}
+
+// To its clients, a server that stands still is down.
+void Server::noteFreezes() {
+  while (true) {
+    const Stamp before = trueTime();
+    sleepFor(kLeastFreeze / 4);
+    if (std::chrono::nanoseconds(static_cast<int64_t>(trueTime() - before)) > kLeastFreeze)
+      noteFaults(/*upsets_log=*/false, before);
+  }
 }
 
 void Server::remember(uint64_t client, Once once, Id id) {

@@ -104,6 +104,7 @@ class Server {
   void adopt(Settings settings);
   void remember(uint64_t client, Once once, Id id);
   void syncOnDemand();
+  void noteFreezes();
 
   const Instant started_ = now();
   // When each slot is free again. Operations are equally long, so the next in the ring is the first.

@@ -1,6 +1,8 @@
 """A server of the source that is down all night costs only what needs it."""
 
 import contextlib
+import os
+import signal
 
 import pytest
 
@@ -35,6 +37,19 @@ def test_a_night_saves_what_does_not_need_the_server(repo, simfs_up, tmp_path, s
         assert night["files_read"] >= (2.4 if server == "oss2" else 1) * after["files_read"] > 0
         if not through_mount:
             judge(repo, filesystem)
+
+
+def test_the_judge_knows_of_a_server_that_stood_still(repo, simfs_up):
+    source = simfs_up("--files", 1000, "--sizes", "tiny", "--mds", 4, "--oss", 1)
+    repo.backup(source, *FEW)
+    simfs("churn", source, "--files", 300)
+    server = int((source.folder / "mds2" / "pid").read_text())
+    os.kill(server, signal.SIGSTOP)
+    try:
+        assert repo.backup(source, *FEW, "--stop-at", "2m", code=4)["errors"] > 0
+    finally:
+        os.kill(server, signal.SIGCONT)
+    judge(repo, source)
 
 
 def test_a_resumed_night_has_the_patience_of_its_own_command(repo, simfs_up):
