@@ -4,11 +4,12 @@
 
 namespace sheaf {
 
-Bundle::Bundle(Store& store, Reachability& reachability, PartWindow& window, std::string key)
-    : store_(store), reachability_(reachability), window_(window), key_(std::move(key)), upload_(store.begin(key_)) {}
+Bundle::Bundle(Store& store, Reachability& reachability, Uplink& uplink, PartWindow& window, std::string key)
+    : store_(store), reachability_(reachability), uplink_(uplink), window_(window), key_(std::move(key)), upload_(store.begin(key_)) {}
 
 void Bundle::add(Object pack, Budget::Lease lease) {
   const ByteView bytes = pack.bytes;
+  uplink_.queue(bytes.size());
   BundledPack placed{std::move(pack.key), 0, Bytes(bytes.substr(0, kPackHeaderBytes))};
   if (bytes.size() >= Upload::kLeastPartBytes) return addPart({std::move(pack.bytes), std::move(lease)}, {placed});
   placed.offset = gathered_.size();
@@ -31,7 +32,9 @@ void Bundle::addPart(Part part, std::vector<BundledPack> packs) {
 }
 
 void Bundle::end() {
-  gathered_ += paddingOf(key_, size());
+  const Bytes padding = paddingOf(key_, size());
+  uplink_.queue(padding.size());
+  gathered_ += padding;
   if (!gathered_.empty()) addPart({std::exchange(gathered_, {})}, std::exchange(gathered_packs_, {}));
   ended_ = true;
   changed_.notifyAll();
@@ -50,16 +53,20 @@ RowBuffer Bundle::close(Sealer& sealer, uint64_t stamp) {
 void Bundle::write() {
   changed_.await([this] { return !unwritten_.empty(); });
   if (ended_ && unwritten_.size() == 1) {
-    reachability_.write([this] { store_.put(key_, unwritten_.front()->bytes); });
+    send(unwritten_bytes_, [this] { store_.put(key_, unwritten_.front()->bytes); });
     return unwritten_.clear();
   }
   takesPartsSideBySide() ? writeSideBySide() : writeInTurn();
-  reachability_.write([this] { upload_->commit(); });
+  send(0, [this] { upload_->commit(); });
+}
+
+void Bundle::send(size_t bytes, absl::FunctionRef<void()> call) {
+  reachability_.write([&] { uplink_.carry(bytes, call); });
 }
 
 void Bundle::writeInTurn() {
   while (!unwritten_.empty()) {
-    reachability_.write([this] { upload_->append(unwritten_.front()->bytes); });
+    send(unwritten_.front()->bytes.size(), [this] { upload_->append(unwritten_.front()->bytes); });
     unwritten_bytes_ -= unwritten_.front()->bytes.size();
     unwritten_.pop_front();
     changed_.await([this] { return !unwritten_.empty() || ended_; });
@@ -70,10 +77,10 @@ void Bundle::writeSideBySide() {
   const size_t part_bytes = upload_->evenPartBytes();
   std::exception_ptr failure;
   size_t sending = 0;
-  const auto send = [&](size_t number, const Cut& part) {
+  const auto sendPart = [&](size_t number, const Cut& part) {
     const Instant began = now();
     try {
-      reachability_.write([&] { upload_->putPart(number, part.pieces); });
+      send(part.size, [&] { upload_->putPart(number, part.pieces); });
       if (part.size == part_bytes) window_.noteTime(now() - began);
     } catch (const std::exception&) {
       if (!failure) failure = std::current_exception();
@@ -90,7 +97,7 @@ void Bundle::writeSideBySide() {
     window_.enter();
     const std::shared_ptr<PartWindow> place(&window_, [](PartWindow* window) { window->leave(); });
     ++sending;
-    senders.spawn([&send, number, place, part = cut(part_bytes)] { send(number, part); });
+    senders.spawn([&sendPart, number, place, part = cut(part_bytes)] { sendPart(number, part); });
   }
   changed_.await([&] { return failure || sending == 0; });
   if (failure) std::rethrow_exception(failure);

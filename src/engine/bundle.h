@@ -6,6 +6,7 @@
 #include "engine/output.h"
 #include "engine/part_window.h"
 #include "engine/reachability.h"
+#include "engine/uplink.h"
 #include "repository/bundles.h"
 
 namespace sheaf {
@@ -13,7 +14,7 @@ namespace sheaf {
 // Packs on their way into one object. Each is written soon after it is added, and its memory freed.
 class Bundle {
  public:
-  Bundle(Store& store, Reachability& reachability, PartWindow& window, std::string key);
+  Bundle(Store& store, Reachability& reachability, Uplink& uplink, PartWindow& window, std::string key);
 
   // It does not wait. `lease` is held for as long as the pack's own memory is.
   void add(Object pack, Budget::Lease lease);
@@ -49,6 +50,7 @@ class Bundle {
 
   // The packs' offsets count from the start of the part.
   void addPart(Part part, std::vector<BundledPack> packs);
+  void send(size_t bytes, absl::FunctionRef<void()> call);
   void writeInTurn();
   void writeSideBySide();
   Cut cut(size_t bytes);
@@ -56,6 +58,7 @@ class Bundle {
 
   Store& store_;
   Reachability& reachability_;
+  Uplink& uplink_;
   PartWindow& window_;
   std::string key_;
   std::unique_ptr<Upload> upload_;

@@ -12,6 +12,9 @@ constexpr Duration kLeastWindDownTime = 2500ms;
 constexpr Duration kMostWindDownTime = 20min;
 // Or sooner, if there is much to merge and audit. That takes less than half as long as the walk did.
 constexpr Duration kWindDownTimeOfAFile = 2us;
+// Or if much work is known and not done. Each such file gets a new record and a note, which are merged and audited.
+// That takes a walker up to 50 us, and must fit the part of the time that follows the names.
+constexpr Duration kWindDownTimeOfAPendingFile = 75us;
 
 // Nobody knows all that a night has left to do. So whatever is expected, it pushes harder once these parts of its
 // window have passed. The first two steps cost users little, and win back nearly all of the speed.
@@ -29,14 +32,15 @@ Deadline openDeadline(Workspace& workspace, const std::string& key, const Ledger
 
 }  // namespace
 
-WindDown Deadline::windDown(Time time, uint64_t files) const {
+WindDown Deadline::windDown(Time time, uint64_t files, uint64_t outstanding) const {
   if (closes_at_once) return WindDown::kAtOnce;
   if (!window || !window->winds_down) return WindDown::kNone;
   const Duration whole = between(window->begin, window->end);
   const Duration left = between(time, window->end);
   const Duration least = std::clamp(whole / 10, std::min(kLeastWindDownTime, whole / 2), kMostWindDownTime);
   const Duration merging = kWindDownTimeOfAFile * static_cast<int64_t>(files);
-  const Duration closing = std::max(least, std::min(merging, whole / 3));
+  const Duration listing = kWindDownTimeOfAPendingFile * static_cast<int64_t>(outstanding);
+  const Duration closing = std::max(least, std::min(std::min(merging, whole / 3) + listing, whole * 2 / 3));
   // Names get the first part of that time, and merging and sealing the rest.
   if (left <= closing - closing / 3) return WindDown::kAtOnce;
   return left <= closing ? WindDown::kBegun : WindDown::kNone;

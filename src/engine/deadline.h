@@ -8,6 +8,9 @@
 
 namespace sheaf {
 
+// What the counter "files" will be once the run has done the work that it knows of. The program sets it as it plans.
+constexpr std::string_view kFilesDueCounter = "files_due";
+
 struct Deadline {
   // By the run's clock (engine/run_clock.h). The jobs that are at work at the end stop then.
   struct Window {
@@ -23,8 +26,8 @@ struct Deadline {
   // As the driver has found it necessary, by the end that it expects.
   Pace haste = Pace::kUsual;
 
-  // What a run that has saved so many files should do at `time`.
-  WindDown windDown(Time time, uint64_t files) const;
+  // What a run that has saved so many files should do at `time`, if each of its walkers has so many `outstanding`.
+  WindDown windDown(Time time, uint64_t files, uint64_t outstanding = 0) const;
   // How hard it must push at `time`, so that sparing users does not make it miss its end.
   Pace paceAt(Time time) const;
   // Raises `haste` by a step, if a run that has so much `left` to do is late. Returns for how long to try that step.

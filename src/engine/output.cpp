@@ -10,9 +10,10 @@ constexpr size_t kFewRowBytes = kMiB;
 
 }  // namespace
 
-Output::Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers)
+Output::Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers, Intake* intake)
     : services_(services),
       buffers_(buffers),
+      intake_(intake),
       stamp_(stage.stamp),
       working_tables_(stage.working_tables),
       worker_(program.makeWorker(stage, *this)) {}
@@ -33,6 +34,10 @@ std::vector<Task> Output::run(const Task& task, bool salvage, uint64_t* progress
     worker_->run(task, step);
   }
   keep(step);
+  if (intake_ != nullptr) {
+    const auto read = std::ranges::find(step.counts_, "bytes_read", [](const auto& count) { return ByteView(count.first); });
+    intake_->noteRead(task, weight(task), read != step.counts_.end() ? read->second : 0);
+  }
   return std::move(step.spawned_);
 }
 
@@ -63,6 +68,7 @@ Results Output::seal(PackedRows* few) {
     }
   }
   row_bytes_ = 0;
+  if (intake_ != nullptr) intake_->noteSealed();
   return std::exchange(results_, {});
 }
 
@@ -78,6 +84,7 @@ std::string Output::newKey(const ObjectKind& kind) {
 void Output::add(std::string key, Buffer bytes) {
   results_.counters["bytes_stored"] += bytes.size();
   object_bytes_ += bytes.size();
+  if (intake_ != nullptr) intake_->noteObject(bytes.size());
   if (buffers_.slotOf(bytes)) buffers_.noteFilled(bytes.size());
   objects_.push_back({std::move(key), std::move(bytes)});
   filled_.notifyAll();

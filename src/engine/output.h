@@ -2,6 +2,7 @@
 
 #include "base/fiber.h"
 #include "base/shared_memory.h"
+#include "engine/intake.h"
 #include "engine/program.h"
 
 namespace sheaf {
@@ -29,7 +30,7 @@ using PackedRows = std::map<TableId, Bytes>;
 class Output : public ObjectSink {
  public:
   // The arguments must outlive it.
-  Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers);
+  Output(Program& program, const Stage& stage, Services& services, SharedBufferPool& buffers, Intake* intake = nullptr);
 
   Worker& worker() { return *worker_; }
   size_t width() const { return worker_->width(); }
@@ -57,6 +58,7 @@ class Output : public ObjectSink {
 
   Services& services_;
   SharedBufferPool& buffers_;
+  Intake* intake_;
   uint64_t stamp_;
   std::vector<TableId> working_tables_;
   std::string writer_ = randomName();

@@ -69,7 +69,7 @@ size_t DaemonConnection::lentBytes() const {
 }
 
 TaskRunner::TaskRunner(DaemonConnection& daemon, Program& program, Services& services, Stage stage)
-    : daemon_(daemon), stage_(std::move(stage)), output_(program, stage_, services, daemon.buffers) {}
+    : daemon_(daemon), stage_(std::move(stage)), output_(program, stage_, services, daemon.buffers, &daemon.intake) {}
 
 // Nobody fetches credit until the next runner runs.
 TaskRunner::~TaskRunner() {
@@ -89,6 +89,7 @@ void TaskRunner::obey(WalkerOrder order) {
   winding_down_ = order.limits.wind_down != WindDown::kNone;
   if (winding_down_) ordered_.notifyAll();
   report_now_ |= order.report_now;
+  daemon_.intake.limitTo(order.intake);
   if (Throttle* throttle = output_.worker().throttle()) {
     throttle->cap(order.limits.operations_per_second > 0, order.limits.bytes_per_second > 0);
     throttle->grant(order.credit);
@@ -158,6 +159,8 @@ void TaskRunner::dispatch() {
       changed_.waitFor(kWalkerKeepsWork);
     } else if (!deferred_.empty()) {
       changed_.waitFor(retry_at_ - now());
+    } else if (!queue_.empty() && daemon_.intake.expectsAny()) {
+      changed_.waitFor(Intake::kExpectedFor);
     } else {
       changed_.wait();
     }
@@ -214,6 +217,7 @@ bool TaskRunner::hasBacklog() const {
 
 bool TaskRunner::canStart() const {
   if (queue_.empty() || hasBacklog()) return false;
+  if (!daemon_.intake.admits(queue_.back().held.task, output_.weight(queue_.back().held.task))) return false;
   if (daemon_.setup.isolating || running_bytes_ > kMaxRunningBytes) return running_.empty();
   return busy_weight_ + output_.weight(queue_.back().held.task) <= output_.width() + extraWidth();
 }
@@ -324,6 +328,7 @@ void TaskRunner::startNewest(Group& steps) {
   running_bytes_ += entry->bytes();
   waiting_bytes_ -= entry->bytes();
   entry->is_weighed = false;
+  entry->ticket = daemon_.intake.noteStart(entry->held.task, output_.weight(entry->held.task));
   steps.spawn([this, entry] { runTask(entry); });
 }
 
@@ -362,6 +367,7 @@ void TaskRunner::runTask(Running::iterator entry) {
   if (entry->is_weighed) weight_at_[*entry->server] -= weight;
   if (output_.worker().isHeldUp()) ordered_.notifyAll();
   if (entry->is_late) late_weight_ -= weight;
+  daemon_.intake.noteEnd(entry->ticket);
   running_.erase(entry);
   busy_weight_ -= weight;
   running_bytes_ -= bytes;
@@ -385,6 +391,7 @@ void TaskRunner::deliver() {
 bool TaskRunner::reportDue() const {
   if (!leaving_.empty() || report_now_) return true;
   if (!unreported_) return false;
+  if (daemon_.intake.needsSealing()) return true;
   return (queue_.empty() && running_.empty()) || output_.rowBytes() > kReportRowBytes || now() >= report_at_;
 }
 

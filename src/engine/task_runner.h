@@ -19,6 +19,7 @@ struct DaemonConnection {
   uint64_t running = 0;
   uint64_t tasks_run = 0;
   bool ready = false;
+  Intake intake;
   std::shared_ptr<OutageClock> outages = std::make_shared<OutageClock>();
 
   void send(WalkerMessage message, ByteView payload = {});
@@ -46,6 +47,7 @@ class TaskRunner {
     bool is_weighed = false;      // in `weight_at_`
     Instant started;
     bool is_late = false;  // it runs, and does not count against the width
+    uint64_t ticket = 0;   // of the intake
 
     size_t bytes() const { return sizeof(Entry) + held.task.state.size(); }
   };

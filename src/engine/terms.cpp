@@ -71,7 +71,15 @@ Duration Terms::timeLeft() const {
   return deadline_.window ? between(time_, deadline_.window->end) - (now() - time_at_) : Duration::max();
 }
 
-WindDown Terms::dueWindDown() const { return deadline_.windDown(later(time_, now() - time_at_), files_()); }
+WindDown Terms::dueWindDown() const {
+  const uint64_t files = count_("files");
+  uint64_t walkers = 0;
+  for (const Member* member : jobs_.members()) walkers += member->status.walkers;
+  // A new lead does not know the jobs yet, and an order is never taken back.
+  const bool knows_jobs = walkers > 0 && now() - began_ > kRollCall;
+  const uint64_t outstanding = knows_jobs ? (std::max(count_(kFilesDueCounter), files) - files) / walkers : 0;
+  return deadline_.windDown(later(time_, now() - time_at_), files, outstanding);
+}
 
 // An order to wind down is never taken back.
 void Terms::govern() {

@@ -8,10 +8,10 @@ namespace sheaf {
 // Holds the jobs to the run's caps and deadline, as the ledger has them. It is the lead's.
 class Terms {
  public:
-  // `files` tells how many the run has saved.
+  // `count` gives one of the run's counters.
   Terms(Workspace& workspace, const Run& run, const RunClock& clock, Membership& jobs, Governor& governor,
-        std::function<uint64_t()> files)
-      : workspace_(workspace), run_(run), clock_(clock), jobs_(jobs), governor_(governor), files_(std::move(files)) {}
+        std::function<uint64_t(std::string_view)> count)
+      : workspace_(workspace), run_(run), clock_(clock), jobs_(jobs), governor_(governor), count_(std::move(count)) {}
 
   // Whether they have changed since the last call.
   bool read();
@@ -32,7 +32,7 @@ class Terms {
   const RunClock& clock_;
   Membership& jobs_;
   Governor& governor_;
-  std::function<uint64_t()> files_;
+  std::function<uint64_t(std::string_view)> count_;
 
   std::optional<std::pair<Limits, Deadline>> stored_;
   Deadline deadline_;  // less the idle time

@@ -6,6 +6,9 @@
 namespace sheaf {
 namespace {
 
+// Each checkpoint waits for what is on its way. So that is what the link carries in this time, within these bounds.
+constexpr Duration kTimeOnTheWay = 30s;
+constexpr size_t kLeastBytesOnTheirWay = 48 * kMiB;
 constexpr size_t kMaxBytesOnTheirWay = 256 * kMiB;
 // A put may take a thread. A machine of many small jobs must not run out of them when the store is slow.
 constexpr size_t kPutsForEachWalker = 12;
@@ -20,27 +23,39 @@ constexpr size_t kMostParts = 28;
 
 }  // namespace
 
-Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache)
+Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache, std::function<void()> stored)
     : store_(store),
       reachability_(reachability),
       cache_(cache),
-      bytes_(kMaxBytesOnTheirWay),
-      least_charge_(kMaxBytesOnTheirWay / std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)),
+      uplink_([this, stored = std::move(stored)] {
+        bytes_.resize(std::clamp<uint64_t>(uplink_.bytesIn(kTimeOnTheWay), kLeastBytesOnTheirWay, kMaxBytesOnTheirWay));
+        stored();
+      }),
+      bytes_(kLeastBytesOnTheirWay),
+      turns_(std::clamp(walkers * kPutsForEachWalker, kPutsForEachWalker, kMaxPuts)),
       most_bundles_(std::max(walkers, kLeastStreams)),
       parts_(std::min(most_bundles_, kMostParts), kMostParts) {
   store_.leaveBlockedWrites();
 }
 
 void Uploader::add(Object object) {
-  Budget::Lease lease = bytes_.take(std::max(object.bytes.size(), least_charge_));
-  put(std::move(object), std::move(lease));
+  Budget::Lease turn = turns_.take();
+  Budget::Lease memory = bytes_.take(object.bytes.size());
+  put(std::move(object), std::move(turn), std::move(memory));
 }
 
-void Uploader::put(Object object, Budget::Lease lease) {
-  start([this, held = std::make_shared<std::pair<Object, Budget::Lease>>(std::move(object), std::move(lease))] {
-    const auto write = [&] { store_.put(held->first.key, held->first.bytes); };
+void Uploader::put(Object object, Budget::Lease turn, Budget::Lease memory) {
+  struct Held {
+    Object object;
+    Budget::Lease turn;
+    Budget::Lease memory;
+  };
+  uplink_.queue(object.bytes.size());
+  start([this, held = std::make_shared<Held>(std::move(object), std::move(turn), std::move(memory))] {
+    const auto& [key, bytes] = held->object;
+    const auto write = [&] { uplink_.carry(bytes.size(), [&] { store_.put(key, bytes); }); };
     if (!tolerate(Fault::kNotFound, [&] { reachability_.write(write); })) return void(dropped_ = true);
-    if (cache_ != nullptr) cache_->noteStored(held->first.key, held->first.bytes);
+    if (cache_ != nullptr) cache_->noteStored(key, bytes);
   });
 }
 
@@ -51,6 +66,7 @@ void Uploader::start(std::function<void()> write) {
     try {
       write();
       pending_.erase(number);
+      if (pending_.empty()) uplink_.clearQueue();
     } catch (const std::exception&) {
       failure_ = std::current_exception();
     }
@@ -88,7 +104,7 @@ Bundle& Uploader::largeBundleOf(uint64_t writer, const std::string& run) {
 }
 
 Bundle& Uploader::beginBundle(std::string key) {
-  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, parts_, std::move(key)));
+  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, uplink_, parts_, std::move(key)));
   start([this, bundle] {
     const auto give_up = [&] {
       bundle->dropParts();
@@ -134,6 +150,15 @@ bool Uploader::wantsMoreForTape() const {
   return bytes < wanted && !dropped_;
 }
 
+uint64_t Uploader::roomWithin(Duration span) {
+  const uint64_t carried = std::max<uint64_t>(uplink_.bytesIn(span), 1);
+  if (carried > uplink_.queuedBytes()) return carried - uplink_.queuedBytes();
+  for (const std::shared_ptr<Bundle>& bundle : open_) {
+    if (uplink_.isIdle() && !bundle->hasEnded()) bundle->end();
+  }
+  return 0;
+}
+
 bool Uploader::awaitDurable(uint64_t mark) {
   changed_.await([&] { return dropped_ || pending_.empty() || *pending_.begin() >= mark; });
   return !dropped_;
@@ -142,6 +167,7 @@ bool Uploader::awaitDurable(uint64_t mark) {
 void Uploader::discard() {
   puts_.cancel();
   pending_.clear();
+  uplink_.clearQueue();
   open_.clear();
   large_.clear();
   dropped_ = false;

@@ -12,7 +12,9 @@ class RunCache;
 // Moves walkers' objects into the store, many at a time, and knows which are durable.
 class Uploader {
  public:
-  Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache = nullptr);
+  // `stored` is called whenever something has arrived.
+  Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache = nullptr,
+ std::function<void()> stored = [] {});
 
   // These wait only while too many bytes, or too many objects for that many walkers, are on their way.
   void add(Object object);
@@ -20,13 +22,17 @@ class Uploader {
   // in few.
   void addPack(Object pack, const std::string& run, bool is_cold = false);
   // Never waits, for the few objects that the daemon makes itself.
-  void addAtOnce(Object object) { put(std::move(object), {}); }
+  void addAtOnce(Object object) { put(std::move(object)); }
 
   // Ends all bundles, and returns the rows that say where their packs lie. It does not wait.
   RowBuffer closeBundles(Sealer& sealer, uint64_t stamp);
   uint64_t bundledBytes() const;
   // Whether closing them now would send small bundles to tape.
   bool wantsMoreForTape() const;
+
+  // How much more would be stored within `span`, after all that it has. If that is nothing, no pack waits for others.
+  uint64_t roomWithin(Duration span);
+  bool isIdle() const { return uplink_.isIdle(); }
 
   // Stands for everything that has been added so far. Bundles must be closed.
   uint64_t mark() const { return next_; }
@@ -38,7 +44,7 @@ class Uploader {
   void awaitFailure();
 
  private:
-  void put(Object object, Budget::Lease lease);
+  void put(Object object, Budget::Lease turn = {}, Budget::Lease memory = {});
   void start(std::function<void()> write);
   Bundle& bundleWithRoom(const std::string& run);
   Bundle& largeBundleOf(uint64_t writer, const std::string& run);
@@ -47,8 +53,9 @@ class Uploader {
   Store& store_;
   Reachability& reachability_;
   RunCache* cache_;
+  Uplink uplink_;
   Budget bytes_;
-  size_t least_charge_;  // bounds the number of puts
+  Budget turns_;  // of puts
   size_t most_bundles_;  // that take packs at once
   PartWindow parts_;
   uint64_t next_ = 0;

@@ -60,6 +60,11 @@ void WalkerConnection::abandon() {
   wake_.notifyAll();
 }
 
+void WalkerConnection::limitIntake(std::optional<uint64_t> room) {
+  const std::optional<uint64_t> intake = room ? std::optional(received_ + *room) : std::nullopt;
+  if (std::exchange(intake_, intake) != intake && busy()) sendOrderSoon();
+}
+
 void WalkerConnection::run() {
   const absl::Cleanup gone = [this] {
     ready_ = false;
@@ -85,7 +90,8 @@ WalkerConnection::End WalkerConnection::serve(Process& walker) {
   life_ = std::make_shared<std::monostate>();
   order_ = {};
   order_due_ = abandoned_ = reporting_ = unreachable_ = productive_ = false;
-  stamp_ = borrowed_ = queued_ = running_ = running_alone_ = 0;
+  stamp_ = borrowed_ = queued_ = running_ = running_alone_ = received_ = 0;
+  intake_.reset();
   FrameStream frames(walker.stream());
   ReadAnswerer reads(state_.cache);
   End end = End::kAbandoned;
@@ -114,6 +120,7 @@ void WalkerConnection::sendOrders(FrameStream& frames) {
       wake_.await([this] { return order_due_; });
       order_due_ = false;
       order_.limits = state_.credit.limits();
+      order_.intake = order_.limits.wind_down == WindDown::kNone ? intake_ : std::nullopt;
       order_.windows = state_.credit.windowsOf(credit_);
       order_.outages = told_of_outages_ = state_.reachability.outages().summary();
       order_.credit = std::exchange(credit_.account.granted, {});
@@ -178,7 +185,10 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     if (was_ready != ready_ || moved) state_.changed();
     if (!message.object.empty()) {
       Buffer bytes = message.shared ? borrow(walker, *message.shared) : Buffer(std::move(frame.payload));
+      const size_t size = bytes.size();
       upload({std::move(message.object), std::move(bytes)});
+      received_ += size;
+      state_.renew_intake();
     }
     if (state_.rows.bytes() > kMostCombinedBytes) state_.sealRows();
     yieldIfBusy();
@@ -207,6 +217,7 @@ bool WalkerConnection::isExcused(const WalkerMessage& message) const {
   const Credit& wanted = message.credit ? message.credit->wanted : credit_.account.wanted;
   const bool held_back = std::ranges::any_of(credit_.delays, &Delays::held_back);
   return !busy() || held_back || message.waits_with_limit || !message.object.empty() || borrowed_ > 0 ||
+         (intake_ && !state_.uploader.isIdle()) ||
          std::ranges::any_of(wanted, std::identity());
 }
 

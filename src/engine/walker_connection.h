@@ -20,6 +20,7 @@ struct PoolSetup {
   CreditRelay& credit;
   WalkerSetup walker;
   RunCache* cache = nullptr;
+  const std::optional<Instant>* deadline = nullptr;
 };
 
 // What the connections of one pool share. With their own tasks it is the shard's state, and is
@@ -39,6 +40,7 @@ struct PoolState : PoolSetup {
   // What a task found missing or unsound. It counts only if the shard is still this job's.
   std::optional<Failure> damage;
   std::function<void()> changed;
+  std::function<void()> renew_intake;
 
   void sealRows() {
     for (Object& object : rows.seal(results, working_tables)) uploader.addAtOnce(std::move(object));
@@ -69,6 +71,8 @@ class WalkerConnection {
   void askToReport();
   // Forgets the tasks, and replaces the walker.
   void abandon();
+  // How many more bytes of objects it may make, if there is a limit.
+  void limitIntake(std::optional<uint64_t> room);
 
  private:
   enum class End : uint8_t { kDied, kStuck, kAbandoned };
@@ -108,6 +112,8 @@ class WalkerConnection {
   uint64_t running_ = 0;
   uint64_t borrowed_ = 0;  // slots of its shared memory
   uint64_t running_alone_ = 0;
+  uint64_t received_ = 0;  // bytes of objects
+  std::optional<uint64_t> intake_;
   std::optional<Failure> failure_;
 
   // Of its predecessors.

@@ -37,6 +37,7 @@ struct WalkerOrder {
   std::vector<WindowShare> windows;
   std::vector<uint64_t> stored_slots;  // of the shared memory, which the walker may use again
   OutageOrder outages;
+  std::optional<uint64_t> intake;   // for Intake::limitTo()
   std::vector<ReadAnswer> answers;  // an order with these says nothing else
 };
 

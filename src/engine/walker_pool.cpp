@@ -6,13 +6,22 @@
 #include "table/lists.h"
 
 namespace sheaf {
+namespace {
+
+// A job holds no more than its link carries in this part of the time that is left.
+constexpr int kUploadsBeforeDeadline = 4;
+// More than a walker's buffers hold.
+constexpr uint64_t kAmpleIntake = 128 * kMiB;
+
+}  // namespace
 
 WalkerPool::WalkerPool(const PoolSetup& setup, size_t walkers)
-    : uploader_(setup.store, setup.reachability, walkers, setup.cache),
+    : uploader_(setup.store, setup.reachability, walkers, setup.cache, [this] { renewIntake(); }),
       state_{setup, uploader_},
       ahead_(setup.cache, setup.store.requestCostBytes()) {
   state_.walker.walkers = walkers;
   state_.changed = [this] { feed(); };
+  state_.renew_intake = [this] { renewIntake(); };
   while (walkers_.size() < walkers) walkers_.emplace_back(state_);
 }
 
@@ -20,6 +29,9 @@ void WalkerPool::run() {
   Group group;
   group.spawn([this] { uploader_.awaitFailure(); });
   group.spawn([this] { ahead_.run(); });
+  group.spawn([this] {
+    for (;; sleepFor(kHeartbeat)) renewIntake();
+  });
   for (WalkerConnection& walker : walkers_) group.spawn([&walker] { walker.run(); });
   group.wait();
 }
@@ -38,6 +50,7 @@ void WalkerPool::begin(const Stage& stage, std::vector<Task> tasks, Results resu
   state_.results = std::move(results);
   state_.damage.reset();
   demand_ = false;
+  renewIntake();
   feed();
 }
 
@@ -48,6 +61,17 @@ void WalkerPool::abandon() {
   state_.unassigned.clear();
   state_.stamp = 0;
   feed();
+}
+
+void WalkerPool::renewIntake() {
+  std::optional<uint64_t> room;
+  if (state_.bundles_packs && state_.deadline != nullptr && *state_.deadline > now())
+    {
+    const uint64_t all = uploader_.roomWithin((**state_.deadline - now()) / kUploadsBeforeDeadline);
+    room = (all + walkers_.size() - 1) / walkers_.size();
+  }
+  if (room >= kAmpleIntake) room.reset();
+  for (WalkerConnection& walker : walkers_) walker.limitIntake(room);
 }
 
 void WalkerPool::sealResults(ObsoleteSegments& obsolete) {

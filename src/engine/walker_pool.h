@@ -53,6 +53,7 @@ class WalkerPool {
  private:
   void feed();
   void askAllToShare();
+  void renewIntake();
   void gatherShares();
 
   Uploader uploader_;

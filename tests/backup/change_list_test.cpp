@@ -409,7 +409,6 @@ TEST(ChangeList, AFilesNamesAreNotReadAgainForEachLinkThatItNames) {
   EXPECT_LT(reads[1], reads[0] + 4000) << "its names fill seven blocks";
 }
 
-// A known issue: what is tried again becomes a hint by its whole path.
 TEST(ChangeList, WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth) {
   std::vector<uint64_t> stored;
   for (const int depth : {40, 160}) {
@@ -431,7 +430,7 @@ TEST(ChangeList, WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth) {
       stored.push_back(most);
     });
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stored[1], 8 * stored[0]), "stored");
+  EXPECT_LE(stored[1], 8 * stored[0]);
 }
 
 // A stated limit: the list, and the answer at that path, are those for any temporary file.

@@ -40,7 +40,7 @@ TEST(Terms, AClockThatIsSetBackGivesTheNightNoMoreTime) {
     RunClock clock(run.started, /*keeps_time=*/true);
     Membership jobs(*listener, sealer, run.id, clock, [](Member*) {});
     Governor governor(jobs);
-    Terms terms(workspace, run, clock, jobs, governor, [] { return 0; });
+    Terms terms(workspace, run, clock, jobs, governor, [](std::string_view) { return 0; });
     const auto beginNight = [&] {
       changeDeadline(workspace, run.id, [](Deadline& deadline) {
         deadline.window = {wallClock(), later(wallClock(), 8h), /*winds_down=*/true};

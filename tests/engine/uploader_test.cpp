@@ -1,6 +1,6 @@
 #include "engine/uploader.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "base/driver.h"
 #include "repository/pack.h"
@@ -48,7 +48,6 @@ TEST(Uploader, HasFewerPutsUnderWayForFewerWalkers) {
   }
 }
 
-// A known issue: it is bounded in bytes, so behind a slow link it outlasts the time for winding down.
 TEST(Uploader, HoldsNoMoreThanASlowLinkCarriesInAMinute) {
   struct SlowLink final : Surroundings {
     void put(const std::string& /*key*/, ByteView bytes) override {
@@ -65,7 +64,7 @@ TEST(Uploader, HoldsNoMoreThanASlowLinkCarriesInAMinute) {
     const Instant began = now();
     EXPECT_TRUE(uploader.awaitDurable(uploader.mark()));
     const int64_t seconds = (now() - began) / 1s;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(seconds, 60), "seconds");
+    EXPECT_LE(seconds, 60);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "backup/night/reread.h"
 #include "backup/night/turns.h"
 #include "backup/night/unconfirmed.h"
+#include "engine/deadline.h"
 
 namespace sheaf {
 namespace {
@@ -106,6 +107,19 @@ void Closer::account(const Task& task, Step& step) const {
 }
 
 bool isWindingDown(const Planner& run) { return windDownOf(run.stage.counters) != WindDown::kNone; }
+
+void countFilesDue(Planner& run) {
+  uint64_t rows = 0;
+  for (const TableId work : {kDirtyObjects, kDirtyPlaces, kNewNamesTable, kHintsTable, kHintedNamesTable, kDeferredTable,
+                             kNewDirectoriesTable, kOutstandingTable, kLargeFilesTable, kTurnsTable}) {
+    for (const TableId id : {work, inputOf(work)}) {
+      rows += rowCount(tableOf(run.stage.tables, id));
+    }
+  }
+  Counters& counters = run.stage.counters;
+  counters.erase(std::string(kFilesDueCounter));
+  if (rows > 0 && !run.stage.last) counters[std::string(kFilesDueCounter)] = counter(counters, "files") + rows;
+}
 
 bool cutRescanShort(const Planner& run) {
   return run.state.walksOverRows() && counter(run.stage.counters, kCutWalkCounter) > 0;

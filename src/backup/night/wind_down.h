@@ -37,6 +37,9 @@ class Closer {
   WindDown level_ = WindDown::kNone;
 };
 
+// Once a stage is planned: tells the engine how much a wind-down would have to list as pending.
+void countFilesDue(Planner& run);
+
 // For the table of stages.
 
 bool cutRescanShort(const Planner& run);
