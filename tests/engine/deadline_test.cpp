@@ -15,6 +15,13 @@ TEST(Deadline, CountsTheTimeInWhichNoJobWorkedIfTheMachinesClockIsPlausible) {
   EXPECT_EQ(deadline.windDown({1280}, 0), WindDown::kAtOnce);
 }
 
+TEST(Deadline, LeavesTimeToListWhatIsPendingAndAThirdOfTheNightToWork) {
+  const Deadline deadline{Deadline::Window{{1000}, {1060}, /*winds_down=*/true}};
+  EXPECT_EQ(deadline.windDown({1036}, 0, 15'000), WindDown::kNone);
+  EXPECT_EQ(deadline.windDown({1036}, 0, 500'000), WindDown::kAtOnce);
+  EXPECT_EQ(deadline.windDown({1019}, 0, 500'000'000), WindDown::kNone);
+}
+
 TEST(Deadline, PushesHarderAsItsWindowPasses) {
   const Deadline deadline{Deadline::Window{{1000}, {2000}}};
   EXPECT_EQ(deadline.paceAt({1100}), Pace::kUsual);

@@ -96,7 +96,17 @@ void SimStore::write(const std::string& key, const Bytes& bytes) {
   world_.later(world_.spread(1s, 10s), [this, key] { unsynced_.erase(key); });
 }
 
+void SimStore::crossLink(size_t bytes) {
+  constexpr size_t kPacket = 4096;
+  for (size_t sent = 0; link_rate && sent < bytes; sent += kPacket) {
+    const Duration time = Duration(1s) * std::min(kPacket, bytes - sent) / *link_rate;
+    const Budget::Lease turn = link_.take();
+    sleepFor(time);
+  }
+}
+
 void SimStore::put(const std::string& key, ByteView bytes) {
+  crossLink(bytes.size());
   const auto effect = [this, key, bytes = Bytes(bytes)] {
     if (world_.plant != Plant::kTwinGoesMissing || !key.starts_with("twin/segments/") || !key.ends_with('3'))
       write(key, bytes);

@@ -3,6 +3,7 @@
 // The store and the ledger as processes see them: at the far end of a wire. A request takes effect
 // whether or not its sender lives to hear of it, and one that has timed out may do so much later.
 
+#include "base/budget.h"
 #include "ledger/ledger.h"
 #include "sim/tape.h"
 #include "sim/world.h"
@@ -34,8 +35,11 @@ class SimStore final : public Store {
   Store& contents() { return *contents_; }
   Tape& tape() { return tape_; }
 
+  std::optional<uint64_t> link_rate;  // in bytes a second, which all writes share
+
  private:
   void write(const std::string& key, const Bytes& bytes);
+  void crossLink(size_t bytes);
   bool keepsTwin(const std::string& key);
 
   World& world_;
@@ -46,6 +50,7 @@ class SimStore final : public Store {
   std::map<std::string, size_t> written_;  // hashes, to check that a key is written once
   uint64_t power_cuts_ = 0;
   Instant full_until_;
+  Budget link_{1};
 };
 
 class SimLedger final : public Ledger {

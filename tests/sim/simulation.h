@@ -69,6 +69,8 @@ void frozenServerWorkload(Simulation& simulation);
 void restartThenLostLinkWorkload(Simulation& simulation);
 // Some or all machines lose a server for a while. Within 10 s of its return, each must be at work.
 void shortOutageWorkload(Simulation& simulation);
+// Nights with a deadline and a backlog. Each must end in time, and save the day's small changes.
+void deadlinesWorkload(Simulation& simulation);
 // Some nights of real backups, of a filesystem that changes meanwhile.
 void nightsWorkload(Simulation& simulation);
 // The same with many large files, in a cold repository and a cold copy. It ends in a restore from tape.

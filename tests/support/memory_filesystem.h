@@ -38,6 +38,8 @@ class MemoryFilesystem {
   // The root is what gets backed up. The top holds it and other things, which move in and out.
   static constexpr ObjectId kTop{1, 3};
   static constexpr ObjectId kRoot{1, 4};
+  // A file of this size is full of bytes that cannot be compressed.
+  static constexpr uint64_t kDenseBytes = 30'000;
 
   struct Options {
     size_t servers = 3;
