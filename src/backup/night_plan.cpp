@@ -9,11 +9,30 @@ bool isFull(const NightFacts& facts) {
   return !facts.base || facts.steps_back || (facts.parameters.full && !facts.last.full_goes_on);
 }
 
-// False if the last night's rescan is of no use to this one.
-bool mayGoOn(const NightFacts& facts) {
-  return !isFull(facts) && facts.parameters.has_deadline && facts.last.rules == describeRules(facts.parameters) &&
+bool maySpreadRescan(const NightFacts& facts) {
+  return facts.base && !facts.steps_back && facts.parameters.has_deadline && facts.last.rules == describeRules(facts.parameters) &&
          !facts.last.may_lack_names &&
          facts.view_made.value_or(facts.last.rescan_progress.began) >= facts.last.rescan_progress.began;
+}
+
+// False if the last night's rescan is of no use to this one.
+bool mayGoOn(const NightFacts& facts) { return !isFull(facts) && maySpreadRescan(facts); }
+
+// Whether the log tells all that has changed, so that a look at the tree can wait until that is saved.
+bool mayScanAfterChanges(const NightFacts& facts, const NightFacts::Logs& logs) {
+  const RescanProgress& last = facts.last.rescan_progress;
+  return facts.log == NightFacts::kLasting && logs.logged && !logs.flaw && maySpreadRescan(facts) &&
+         !last.missed_name && (!facts.last.rescan_cut_short || last.marked);
+}
+
+NightPlan scanAfterChanges(const NightFacts& facts, BackupMode kind, std::string reason) {
+  const RescanProgress& last = facts.last.rescan_progress;
+  return {.mode = BackupMode::kLog,
+          .reason = std::move(reason),
+          .marks_all = true,
+          .marked = true,
+          .gaps = last.marked ? last.gaps : 0,
+          .scan = kind};
 }
 
 // What is pending would be read before anything shows that it is excluded now.
@@ -66,6 +85,7 @@ std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
   const bool uses_log = !resumes && (!has_list || ((reason || full) && facts.log == NightFacts::kThisRun));
   if (uses_log && !facts.logs) return NightNeed::kLogs;
   const NightFacts::Logs logs = uses_log ? *facts.logs : NightFacts::Logs{};
+  if (full && mayScanAfterChanges(facts, logs)) return scanAfterChanges(facts, BackupMode::kFull, "");
   if (full) {
     // It has nothing to explain, unless a log that is there cannot be used.
     if (!logs.logged && facts.log != NightFacts::kNone) plan.reason = logs.flaw.value_or("");
@@ -83,13 +103,15 @@ std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
       plan.marked = plan.marks_all || *facts.has_unseen;
       if (plan.marked) plan.gaps = last.rescan_progress.gaps;
       if (plan.marked || !facts.parameters.rescan) reason.reset();
-    } else if (!has_list && facts.parameters.rescan && has_just_looked && facts.base->pending > 0) {
+    }
+    if (!logs.flaw && !has_list && !plan.marked && facts.parameters.rescan && has_just_looked && facts.base->pending > 0) {
       // Rescans that just fill the nights would leave no time for what is outstanding.
       plan.puts_off_rescan = true;
       reason.reset();
     }
   }
   if (last.rescan_progress.missed_name) reason = kMissedName;
+  if (reason && mayScanAfterChanges(facts, logs)) return scanAfterChanges(facts, BackupMode::kRescan, *reason);
   if (!reason) reason = logs.flaw;
   plan.mode = reason ? BackupMode::kRescan : has_list ? BackupMode::kList : BackupMode::kLog;
   plan.reason = reason.value_or("");

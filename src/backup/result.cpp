@@ -35,7 +35,7 @@ BackupResult backupResultOf(ByteView state) {
   const std::string why = lacks_opens ? whyAllIsOutstanding(own) : "";
   return {.snapshot = own.result,
           .base = own.base,
-          .mode = own.mode,
+          .mode = own.kind(),
           .rescan_reason = why.empty() ? own.rescan_reason : why,
           .trust = own.wind_down.source.trust,
           .caveats = own.wind_down.source.caveats,

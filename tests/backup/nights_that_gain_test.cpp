@@ -121,7 +121,6 @@ TEST(NightsThatGain, CallNoDirectoryHiddenThatHasMovedBeforeTheRescanCameToIt) {
   }
 }
 
-// A known issue: the scan comes before the log is read.
 TEST(NightsThatGain, AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits) {
   bool is_saved = true;
   onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
@@ -135,7 +134,7 @@ TEST(NightsThatGain, AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits) {
     const SnapshotRows rows(site.repository, Night(site, {.begin = 100}).run([] {}));
     for (const ObjectId id : edited) is_saved &= rows.records.at(id).version == filesystem.find(id)->version;
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+  EXPECT_TRUE(is_saved);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ void takeOutstanding(Walk& walk, ObjectId id, const Urgency& urgency, Step& step
   const bool saved = !previous->record.old && previous->record.data != ObjectRecord::kMissing;
   if (walk.state.wind_down.goes_on && saved && !previous->damaged) return;
   // The rescan comes to it.
-  if (walk.state.wind_down.rescan_progress.marked && walk.isUnseen(id)) return;
+  if (walk.state.wind_down.rescan_progress.marked && walk.isUncovered(id)) return;
   // Its note still stands.
   if (!walk.source.allows(WindDownSource::Calls::kAll)) {
     if (last.type == FileType::kDirectory) step.count(kPendingNamesCounter);

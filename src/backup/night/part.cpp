@@ -30,7 +30,7 @@ const BackupRow kListingUnexcluded[] = {
 // clang-format off
 BackupRows walkingTree(const FollowUps& follow_ups) {
   return {
-    {.id = "walk/mark all", .shown = "walk", .due = marksAllUnseen, .reads = {kCatalog},
+    {.id = "walk/mark all", .shown = "walk", .due = marksAllUnseen, .reads = {kCatalog}, .consults = {kUnseenTable},
      .writes = {kCatalog, kNotesTable, kOutstandingTable, kUnseenTable}, .plan = planMarkingAll},
     {.id = "walk/order", .shown = "walk", .due = takesTurnsInOrder,
      .writes = {kCatalog, kLastUnscannedTable, kNotesTable, kTurnOrderTable}, .plan = planTurnOrder},

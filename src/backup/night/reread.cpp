@@ -123,7 +123,7 @@ void openRereading(Planner& run, bool begins_full) {
   state.holes_until = last.holes_until;
 }
 
-bool buildsFullOnBase(Planner& run) { return run.state.base && run.state.mode == BackupMode::kFull; }
+bool buildsFullOnBase(Planner& run) { return run.state.base && run.state.kind() == BackupMode::kFull; }
 
 void planVerifyingBase(Planner& run) {
   for (const auto& [id, table] : run.context.base(run.state).tables) {

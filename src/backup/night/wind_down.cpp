@@ -122,6 +122,7 @@ void countFilesDue(Planner& run) {
 }
 
 bool cutRescanShort(const Planner& run) {
+  if (run.state.wind_down.scan) return isWindingDown(run) && leftNamesPending(run.stage.counters, run.state);
   return run.state.walksOverRows() && counter(run.stage.counters, kCutWalkCounter) > 0;
 }
 

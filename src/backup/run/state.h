@@ -58,6 +58,9 @@ struct BackupState {
   bool view_confirmed = false;  // after all had been read
   bool lacks_history = false;   // the source has snapshots, but damage hides what they hold
 
+  // As its snapshot tells.
+  BackupMode kind() const { return wind_down.scan.value_or(mode); }
+  bool walksAll() const { return kind() == BackupMode::kFull || kind() == BackupMode::kRescan; }
   bool during(RowFlag flag) const { return (cursor.flags & flag) != 0; }
   // Whether the run does without the rest of some server's change log (backup/catchup/silent_logs.h).
   bool lacksALog() const { return logged && !(catch_up.silent.empty() && catch_up.behind.empty()); }

@@ -2,6 +2,7 @@
 
 // What a run keeps about its order of work and its wind-down (docs/nights.md).
 
+#include "format/snapshot.h"
 #include "model/trust.h"
 #include "source/source.h"
 
@@ -58,6 +59,8 @@ struct WindDownState {
   bool had_batch = false;                 // of turns, since what is outstanding was last taken
   uint64_t entries_counted = 0;           // by `counted_until`
   uint64_t entries_in_turns = 0;
+  // A night from the log that was asked to look at all does so after the day's changes, and counts as of this kind.
+  std::optional<BackupMode> scan;
 };
 
 // A row of kPendingTable. Snapshots store it, so fields may only be appended.

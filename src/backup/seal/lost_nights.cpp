@@ -20,8 +20,7 @@ Bytes nameFor(const SnapshotInfo& snapshot) {
 bool endsClearRescan(const Planner& run) {
   SnapshotInfo tonight;
   describeLacks(run, tonight);
-  const bool walks_all = run.state.mode == BackupMode::kRescan || run.state.mode == BackupMode::kFull;
-  return walks_all && tonight.pending == 0 && !errorsHideNames(run);
+  return run.state.walksAll() && tonight.pending == 0 && !errorsHideNames(run);
 }
 
 LostWait waitAfter(const Planner& run, LostWait wait, Time now) {

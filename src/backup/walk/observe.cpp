@@ -1,4 +1,5 @@
 #include "backup/walk/observe.h"
+#include "backup/walk/postpone.h"
 
 #include <xxhash.h>
 
@@ -131,7 +132,7 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
                            Facts& facts) {
   const Entry& entry = *facts.entry;
   Capture& capture = facts.capture;
-  CaptureRequest request = requestFor(walk, facts.previous, kInlineFileBytes);
+  CaptureRequest request = requestInPassing(walk, facts.previous);
   if (!request.known_id) request.known_id = savedAt(walk, parent, entry);
   request.known_mounts = &walk.state.wind_down.source.mounts;
   const Outcome outcome = captureEntry(directory, request, prefetched, facts);
@@ -272,6 +273,12 @@ CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, u
   if (record.attributes.type != FileType::kDirectory) return request;
   request.known_id = previous->id;
   if (previous->attributes_valid && record.settled && !record.old) request.known_directory = &record.attributes;
+  return request;
+}
+
+CaptureRequest requestInPassing(Walk& walk, const std::optional<Previous>& previous) {
+  CaptureRequest request = requestFor(walk, previous, kInlineFileBytes);
+  if (mendsLater(walk, previous)) request.known_version = previous->record.version;
   return request;
 }
 

@@ -14,6 +14,10 @@ bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step
     step.put(kNewDirectoriesTable, idKey(id), encode(Outstanding{.listing = listing}));
     return true;
   }
+  if (walk.hasUnseenEntries(id) && !walk.hasUncoveredEntries(id)) {
+    leaveOutstandingListing(id, listing, step);
+    return true;
+  }
   if (!hasRows(walk.tables, kLastPendingTable) || !walk.table(kLastPendingTable).get(idKey(id)))
     return waitForTurn(walk, listing, step);
   const bool from_log = walk.state.mode == BackupMode::kLog;
@@ -30,6 +34,13 @@ bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attri
   large.file.alone = true;
   step.put(kLargeFilesTable, idKey(file.node.handle.id), encode(large));
   return true;
+}
+
+bool mendsLater(const Walk& walk, const std::optional<Previous>& previous) {
+  const BackupState& state = walk.state;
+  if (state.wind_down.postponing == WindDownState::kNothing || state.mode == BackupMode::kLog) return false;
+  return previous && previous->damaged && !previous->detached && previous->record.data == ObjectRecord::kWhole &&
+         (previous->record.settled || walk.source.info().trust.exactVersions());
 }
 
 bool waitsForTurn(const ObjectRecord& record) {

@@ -21,6 +21,11 @@ void markUnseen(const Walk& walk, const Node& directory, Step& step) {
   step.spawn(makeTask(BackupTask::kBelowUnlisted, all, walk.weighRequests(2)));
 }
 
+void markForRescan(Walk& walk, ObjectId directory, Step& step) {
+  const bool is_covered = walk.state.wind_down.scan && !walk.hasUncoveredEntries(directory);
+  step.put(kUnseenTable, idKey(directory), is_covered ? kCoveredMark : ByteView());
+}
+
 bool isMarkedElsewhere(Walk& walk, ObjectId directory) {
   // With a second name the walk has met it. So the way down has no cycle.
   return walk.catalog.places(directory, 2).size() > 1 || walk.table(kWalkedTable).get(idKey(directory)) ||
@@ -73,7 +78,7 @@ void planMarkingAll(Planner& run) {
 
 void runMarkRoot(Walk& walk, bool /*nothing*/, Step& step) {
   const ObjectId root = walk.catalog.root;
-  step.put(kUnseenTable, idKey(root), {});
+  markForRescan(walk, root, step);
   // As putUnlisted(), but this leaves no name pending unless the night ends before the listing.
   step.put(kObjectsTable, listedKey(root, UINT64_MAX, UINT64_MAX), {});
   putNote(step, {.reason = Note::kUnlisted, .id = root, .error = kPostponed.error});
@@ -84,7 +89,7 @@ void runMarkAll(Walk& walk, const KeyRange& range, Step& step) {
   if (spawnPartitions(walk.catalog.names, range, marking(walk.source.info().width), step)) return;
   for (Cursor rows = walk.catalog.names.scan(range); rows.row(); rows.next()) {
     const NameRow row = decodeName(rows.row()->value);
-    if (row.type == FileType::kDirectory && !row.excluded) step.put(kUnseenTable, idKey(row.id), {});
+    if (row.type == FileType::kDirectory && !row.excluded) markForRescan(walk, row.id, step);
   }
 }
 

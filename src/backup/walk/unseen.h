@@ -5,11 +5,17 @@
 //
 // The log says nothing of what happened to it before. So kUnseenTable marks those directories, until each is listed. An
 // object whose names all lie in them is *unseen*: records about it are passed over, and it is read once it turns up.
+//
+// A rescan that is only asked for, with a log that has no gap, gives the directories that it has yet to list the same
+// marks. But those are *covered*: the records about them are followed, so the day's changes do not wait for the rescan.
 
 #include "backup/run/planner.h"
 #include "backup/walk/walk.h"
 
 namespace sheaf {
+
+// The value of such a mark. A release that does not know it waits for the rescan.
+constexpr ByteView kCoveredMark = "c";
 
 // The key of kUnseenTable for an object that counts as unseen wherever its name is, until it is read. Only
 // releases up to 0.4.0 wrote it, for what they kept at an old name.
@@ -19,8 +25,8 @@ void forgetUnseenObject(Walk& walk, ObjectId id, Step& step);
 // For a directory whose whole listing is taken under `policy`, or that is dropped.
 void forgetUnseen(Walk& walk, ObjectId directory, const Policy& policy, Step& step);
 
-// After a rescan that was cut short, all directories are unseen and the root is outstanding
-// (backup/night/long_rescan.h).
+// After a rescan that was cut short, or for one that follows the day's changes, all directories are unseen and the root
+// is outstanding (backup/night/long_rescan.h).
 bool marksAllUnseen(Planner& run);
 void planMarkingAll(Planner& run);
 void runMarkRoot(Walk& walk, bool nothing, Step& step);
