@@ -42,7 +42,7 @@ const BackupRow kPostponedFollowUps[] = {
    .drains = {kNewDirectoriesTable}, .writes = walkWrites(), .plan = planNewDirectories},
   {.id = "new names", .due = has<kNewNamesTable>, .reads = {kCatalog, kArrivals},
    .consults = joined({walkReads(), {inputOf(kDirtyPlaces), kCoveredNames, kCopiedNames}}), .drains = {kNewNamesTable},
-   .writes = walkWrites(), .plan = planNewNames},
+   .writes = joined({walkWrites(), {kBaseNamesTable, kEarlyNames, kUnnamed}}), .plan = planNewNames},
   {.id = "owed", .due = has<kOutstandingTable>, .reads = {kCatalog},
    .consults = joined({walkReads(), {kLargeFilesTable, kWaitingTable}}), .drains = {kOutstandingTable}, .writes = walkWrites(),
    .plan = planOutstanding},

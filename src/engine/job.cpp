@@ -273,6 +273,7 @@ class Job::State {
   RunRecords records_;
   Reachability reachability_;
   RunClock& clock_;
+  std::optional<Instant>& deadline_ = clock_.deadline;
   std::unique_ptr<RunCache> cache_;
   Signal changed_;
   CreditRelay credit_{changed_};
@@ -294,7 +295,6 @@ class Job::State {
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;
-  std::optional<Instant> deadline_;  // unless it had passed when the job heard of it
 };
 
 Job::Job(Workspace& workspace, const Run& run, JobOptions options, Host& host, const ProgramFactory& factory)

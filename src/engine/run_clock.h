@@ -22,6 +22,11 @@ class RunClock {
 
   Time read() const { return keeps_time_ ? wallClock() : later(told_, now() - told_at_); }
 
+  // By how much this machine's clock has been set back, if it is the run's.
+  Duration setBack() const {
+    return keeps_time_ ? std::max(Duration(), now() - began_at_ - between(began_, wallClock())) : Duration();
+  }
+
   // Whether it has run without a break since a driver told it. Otherwise it may lag by any time.
   bool isTrue() const { return keeps_time_ || is_true_; }
   // The run's time is this, or later.
@@ -32,7 +37,12 @@ class RunClock {
     told_at_ = now();
   }
 
+  // The run's deadline, as a lead has last told it. None if it had passed by then.
+  std::optional<Instant> deadline;
+
  private:
+  Time began_ = wallClock();
+  Instant began_at_ = now();
   Time told_;
   Instant told_at_ = now();
   bool keeps_time_;

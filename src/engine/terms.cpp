@@ -19,6 +19,11 @@ bool Terms::read() {
   // The command stops the jobs by its steady clock, so a clock that is set back must not put the winding down off.
   if (before && deadline.window && before->second.window == deadline.window)
     time = std::max(time, later(time_, asked - time_at_));
+  // That may have happened under an earlier lead.
+  if (!before && deadline.window && clock_.deadline) {
+    const Duration gained = between(time, deadline.window->end) - (*clock_.deadline - asked);
+    time = later(time, std::clamp(gained, Duration(), clock_.setBack()));
+  }
 
   if (!is_true_time && !ahead_ && deadline.seemsOver(time, own)) ahead_ = aheadOfStore(*deadline.window);
   own.seconds -= ahead_.value_or(0s) / 1s;

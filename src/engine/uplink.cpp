@@ -15,7 +15,7 @@ constexpr double kMemorySeconds = 60;
 void Uplink::carry(uint64_t bytes, absl::FunctionRef<void()> write) {
   {
     catchUp();
-    ++writes_;
+    if (writes_++ == 0) busy_since_ = now();
     const absl::Cleanup leave = [this] {
       catchUp();
       --writes_;

@@ -20,6 +20,8 @@ class Uplink {
   // Times a call that stores so many of the queued bytes.
   void carry(uint64_t bytes, absl::FunctionRef<void()> write);
   bool isIdle() const { return writes_ == 0; }
+  // Without a break.
+  Duration busyTime() const { return isIdle() ? Duration() : now() - busy_since_; }
   // At the rate that it has lately had while it was not idle.
   uint64_t bytesIn(Duration span);
 
@@ -30,8 +32,9 @@ class Uplink {
   uint64_t queued_ = 0;
   size_t writes_ = 0;
   // Both fade. Until it is known better, the link counts as slow.
-  double bytes_ = 2 * kMiB;
-  double seconds_ = 1;
+  double bytes_ = 200 * kKiB;
+  double seconds_ = 0.1;
+  Instant busy_since_;
   Instant counted_until_ = now();
 };
 

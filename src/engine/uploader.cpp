@@ -106,6 +106,8 @@ Bundle& Uploader::largeBundleOf(uint64_t writer, const std::string& run) {
 Bundle& Uploader::beginBundle(std::string key) {
   const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, uplink_, parts_, std::move(key)));
   start([this, bundle] {
+    ++bundles_;
+    const absl::Cleanup count = [this] { --bundles_; };
     const auto give_up = [&] {
       bundle->dropParts();
       aborts_.spawn([bundle] { bundle->abort(); });
@@ -157,6 +159,11 @@ uint64_t Uploader::roomWithin(Duration span) {
     if (uplink_.isIdle() && !bundle->hasEnded()) bundle->end();
   }
   return 0;
+}
+
+void Uploader::drop() {
+  dropped_ = true;
+  changed_.notifyAll();
 }
 
 bool Uploader::awaitDurable(uint64_t mark) {

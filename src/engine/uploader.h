@@ -32,7 +32,10 @@ class Uploader {
 
   // How much more would be stored within `span`, after all that it has. If that is nothing, no pack waits for others.
   uint64_t roomWithin(Duration span);
-  bool isIdle() const { return uplink_.isIdle(); }
+  // As if the store had dropped what is on its way.
+  void drop();
+  bool holdsPacks() const { return bundles_ > 0; }
+  Uplink& uplink() { return uplink_; }
 
   // Stands for everything that has been added so far. Bundles must be closed.
   uint64_t mark() const { return next_; }
@@ -59,6 +62,7 @@ class Uploader {
   size_t most_bundles_;  // that take packs at once
   PartWindow parts_;
   uint64_t next_ = 0;
+  size_t bundles_ = 0;  // that are not yet stored
   std::set<uint64_t> pending_;
   std::vector<std::shared_ptr<Bundle>> open_;
   std::map<uint64_t, Bundle*> large_;  // the latest of those for each writer

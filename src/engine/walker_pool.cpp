@@ -10,6 +10,7 @@ namespace {
 
 // A job holds no more than its link carries in this part of the time that is left.
 constexpr int kUploadsBeforeDeadline = 4;
+constexpr Duration kLeastTrialOfLink = 2s;
 // More than a walker's buffers hold.
 constexpr uint64_t kAmpleIntake = 128 * kMiB;
 
@@ -30,7 +31,10 @@ void WalkerPool::run() {
   group.spawn([this] { uploader_.awaitFailure(); });
   group.spawn([this] { ahead_.run(); });
   group.spawn([this] {
-    for (;; sleepFor(kHeartbeat)) renewIntake();
+    for (;; sleepFor(kHeartbeat)) {
+      renewIntake();
+      dropIfTooLate();
+    }
   });
   for (WalkerConnection& walker : walkers_) group.spawn([&walker] { walker.run(); });
   group.wait();
@@ -50,6 +54,7 @@ void WalkerPool::begin(const Stage& stage, std::vector<Task> tasks, Results resu
   state_.results = std::move(results);
   state_.damage.reset();
   demand_ = false;
+  may_have_read_ = state_.credit.limits().wind_down == WindDown::kNone;
   renewIntake();
   feed();
 }
@@ -63,11 +68,29 @@ void WalkerPool::abandon() {
   feed();
 }
 
+std::optional<Duration> WalkerPool::timeLeft() const {
+  if (!state_.bundles_packs || state_.deadline == nullptr || *state_.deadline <= now()) return std::nullopt;
+  return **state_.deadline - now();
+}
+
+// The link may have turned slow, or the first tasks were too much for it. The shard then goes back to its last
+// checkpoint, and its tasks leave as pending what they had read.
+void WalkerPool::dropIfTooLate() {
+  const std::optional<Duration> left = timeLeft();
+  if (!left || !may_have_read_ || state_.credit.limits().wind_down == WindDown::kNone) return;
+  if (!closing_since_) closing_since_ = now();
+  Uplink& link = uploader_.uplink();
+  if (!uploader_.holdsPacks() || link.busyTime() < kLeastTrialOfLink) return;
+  // Some stores take all bytes at once, and need their time when an upload ends.
+  const bool has_had_its_half = std::min(link.busyTime(), now() - *closing_since_) > *left;
+  if (has_had_its_half || link.queuedBytes() > link.bytesIn(*left / 2)) uploader_.drop();
+}
+
 void WalkerPool::renewIntake() {
   std::optional<uint64_t> room;
-  if (state_.bundles_packs && state_.deadline != nullptr && *state_.deadline > now())
+  if (const std::optional<Duration> left = timeLeft())
     {
-    const uint64_t all = uploader_.roomWithin((**state_.deadline - now()) / kUploadsBeforeDeadline);
+    const uint64_t all = uploader_.roomWithin(*left / kUploadsBeforeDeadline);
     room = (all + walkers_.size() - 1) / walkers_.size();
   }
   if (room >= kAmpleIntake) room.reset();

@@ -53,13 +53,18 @@ class WalkerPool {
  private:
   void feed();
   void askAllToShare();
+  // Until the deadline, in a run that stores contents.
+  std::optional<Duration> timeLeft() const;
   void renewIntake();
+  void dropIfTooLate();
   void gatherShares();
 
   Uploader uploader_;
   PoolState state_;
   FetchAhead ahead_;
   std::list<WalkerConnection> walkers_;
+  bool may_have_read_ = false;  // the shard has been at work before the wind-down
+  std::optional<Instant> closing_since_;
   bool demand_ = false;
   size_t unassigned_before_demand_ = 0;
   Signal changed_;

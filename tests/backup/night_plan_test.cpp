@@ -48,7 +48,23 @@ TEST_F(ChooseNight, PutsOffARescanRightAfterAFullRunThatHasLeftWork) {
   base->pending = 1;
   EXPECT_TRUE(plan().puts_off_rescan);
   base->mode = BackupMode::kLog;
-  EXPECT_EQ(plan().mode, BackupMode::kRescan);
+  EXPECT_EQ(plan().scan, BackupMode::kRescan);
+}
+
+TEST_F(ChooseNight, ScansAfterTheDaysChangesOnlyWithADeadlineAndALogThatTellsAll) {
+  facts.logs = NightFacts::Logs{true};
+  parameters.full = true;
+  EXPECT_EQ(plan(), NightPlan{BackupMode::kFull});
+  parameters.has_deadline = true;
+  EXPECT_EQ(plan(), (NightPlan{.mode = BackupMode::kLog, .marks_all = true, .marked = true, .scan = BackupMode::kFull}));
+  for (bool* doubt : {&last.rescan_cut_short, &last.may_lack_names, &last.rescan_progress.missed_name,
+                      &parameters.exclude_caches, &facts.steps_back}) {
+    *doubt = true;
+    EXPECT_EQ(plan(), NightPlan{BackupMode::kFull});
+    *doubt = false;
+  }
+  facts.logs->flaw = "a gap";
+  EXPECT_EQ(plan(), NightPlan{BackupMode::kFull});
 }
 
 TEST_F(ChooseNight, AFirstNightExplainsOnlyALogThatItCannotUse) {

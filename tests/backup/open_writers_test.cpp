@@ -108,7 +108,8 @@ TEST(OpenWriters, AreKnownFromWhatAWalkHasCopiedAndCleared) {
     expectWritesSaved([&](Scene& scene) {
       MemoryFilesystem::Log& log = scene.filesystem.logs.back();
       enum { kWalking, kOpened, kLost } step = kWalking;
-      scene.site.parameters.rescan = true;
+      // With a deadline, --rescan would follow the log first.
+      scene.site.parameters.excludes = {"new rule"};
       scene.night({.begin = closes ? 100'000 : UINT64_MAX, .copies_logs = true}, [&](Night& night) {
         if (night.row != "walk/tree" || step == kLost) return;
         sleepFor(1s);
@@ -122,7 +123,6 @@ TEST(OpenWriters, AreKnownFromWhatAWalkHasCopiedAndCleared) {
         }
       });
       EXPECT_EQ(step, kLost);
-      scene.site.parameters.rescan = false;
     });
   }
 }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "backup/program.h"
+#include "backup/result.h"
 #include "engine/deadline.h"
 #include "engine/run_clock.h"
 #include "repository/damage.h"
@@ -66,12 +67,10 @@ class Season {
     }
   }
 
-  // The source serves one call at a time.
   void serve(std::string_view call) {
     visit(world_, kSource);
-    if (call_time_ == 0s || (call != "capture" && call != "list" && call != "lookUp" && call != "read")) return;
-    const Budget::Lease turn = server_.take();
-    sleepFor(call_time_);
+    if (call == "capture" || call == "list" || call == "lookUp" || call == "read")
+      source_of_.at(SimProcess::current())->throttle().take(meterOfServer(0));
   }
 
   void list(const Place& place) {
@@ -132,8 +131,9 @@ class Season {
   Time clock() const { return {wallClock().seconds + world_.skew_seconds[0], wallClock().nanoseconds}; }
 
   void drawFaults(Group& faults, Duration length) {
-    // With nothing to guide it, a night must be long enough to look at each file.
-    call_time_ = world_.spread(20ms, guide_ == Guide::kNothing ? 60ms : 600ms);
+    // Without a log, a night that rescans must be long enough to look at each file. Lists lead to one if they fall behind.
+    const bool may_rescan = guide_ == Guide::kNothing || (guide_ == Guide::kList && has_left_work_);
+    cluster_.most_operations = 1s / world_.spread(20ms, may_rescan ? 60ms : 500ms);
     if (draws(0.4, "slow link")) cluster_.store.link_rate = world_.between(25'000, 100'000);
     const Duration lag = draws(0.3, "far store") ? world_.spread(5ms, 30ms) : 0s;
     for (Node machine = 0; machine < cluster_.machines; ++machine) world_.lag[{machine, kStore}] = lag;
@@ -158,16 +158,29 @@ class Season {
     BackupParameters parameters = parametersOfNight();
     parameters.has_deadline = true;
     parameters.patience_ms = kNight / 20 / 1ms;
-    parameters.stops_at = later(parameters.started, length);
     if (world_.chance(0.5)) parameters.rescan_seconds = 48h / 1s;
     if (guide_ != Guide::kList) {
       parameters.full = draws(0.2, "--full");
       parameters.rescan = !parameters.full && draws(0.2, "--rescan");
     }
     SnapshotInfo info;
-    if (!within(length, [&] { info = backUp(parameters, {{parameters.started, *parameters.stops_at, true}}); }))
-      fail(Fault::kFailed, "the night has no snapshot by its deadline");
-    if (info.pending > 0) ++world_.seen["pending work"];
+    const Instant end = now() + length;
+    const auto backUpInTime = [&] {
+      parameters.started = clock();
+      parameters.stops_at = later(parameters.started, end - now());
+      Bytes result;
+      if (!within(end - now(), [&] { result = backUp(parameters, {{parameters.started, *parameters.stops_at, true}}); }))
+        fail(Fault::kFailed, "the night has no snapshot by its deadline");
+      info = backupResultOf(result).snapshot;
+      return result;
+    };
+    // As the command does, after a run that has only gone on with earlier work.
+    if (const Bytes result = backUpInTime(); guide_ == Guide::kNothing && end - now() > kNight / 3 && isWorthAnotherLook(result, end - now())) {
+      parameters.full = false;
+      backUpInTime();
+    }
+    has_left_work_ = info.pending > 0;
+    if (has_left_work_) ++world_.seen["pending work"];
     requireSaved(info, changes);
     filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
     cluster_.store.link_rate.reset();
@@ -189,18 +202,20 @@ class Season {
     }
   }
 
-  SnapshotInfo backUp(const BackupParameters& parameters, const std::optional<Deadline::Window>& window) {
+  // Returns the run's result.
+  Bytes backUp(const BackupParameters& parameters, const std::optional<Deadline::Window>& window) {
     Group jobs;
     const auto make = [&](Repository& repository, ByteView bytes, Services& services) {
       changeDeadline(cluster_.records, services.run, [&](Deadline& deadline) { deadline.window = window; });
       sources_.push_back(guide_ == Guide::kLog ? makeMemorySource(filesystem_)
                                                : makeMountedSource(filesystem_, Trust::Ids::kStable));
+      source_of_[SimProcess::current()] = sources_.back().get();
       return makeBackup(repository, *sources_.back(), decode<BackupParameters>(bytes), services);
     };
     const Run run = cluster_.drive(jobs, kBackupKind, encode(parameters), make);
-    const SnapshotInfo info = decode<BackupState>(run.result).result;
+    const SnapshotInfo info = backupResultOf(run.result).snapshot;
     world_.trace("guide {}: a snapshot of mode {} has {} pending", int(guide_), int(info.mode), info.pending);
-    return info;
+    return run.result;
   }
 
   World& world_;
@@ -210,8 +225,8 @@ class Season {
                                {.logged = guide_ == Guide::kLog, .page_entries = 64, .width = 2}};
   std::vector<ObjectId> saved_;  // the files of the first backup
   std::vector<std::unique_ptr<Source>> sources_;
-  Budget server_{1};
-  Duration call_time_{};
+  std::map<const SimProcess*, Source*> source_of_;
+  bool has_left_work_ = false;
   Bytes lines_;  // of the next list
   int lists_ = 0;
 };

@@ -38,6 +38,9 @@ void handOnList(const Planner& run, const SnapshotInfo& info, Handover& next);
 // The rows in the table of stages, in their order.
 // Adds to the hints what the last run skipped, could not read or was unsure of, and what was found damaged since.
 void planCarriedHints(Planner& run);
+// In a night that orders its work, what earlier nights have left and what is damaged follow the day's changes.
+bool hasBacklogOfHints(Planner& run);
+void planBacklogOfHints(Planner& run);
 void planResolvingHints(Planner& run);
 void planHintedNames(Planner& run);
 void planHintedDirectories(Planner& run);

@@ -28,6 +28,8 @@ BackupRows followingList(const FollowUps& follow_ups) {
     {.id = "list/directories", .shown = "walk", .reads = {kCatalog}, .consults = walkReads(),
      .drains = {kHintedDirectoriesTable}, .writes = walkWrites(), .plan = planHintedDirectories,
      .follow_ups = follow_ups.reading},
+    {.id = "list/backlog", .shown = "walk", .due = hasBacklogOfHints, .reads = {kCatalog},
+     .consults = {inputOf(kCarriedHintsTable)}, .writes = {kHintsTable}, .plan = planBacklogOfHints},
     {.id = "list/root", .shown = "walk", .due = needsCheckOfRoot, .reads = {kCatalog}, .writes = {kHintsTable},
      .plan = planCheckingRoot, .finish = endCheckingRoot},
     {.id = "list/spellings", .shown = "walk", .due = has<kUnknownNamesTable>, .reads = {kCatalog},

@@ -312,7 +312,9 @@ void handOnRescan(const Planner& run, const SnapshotInfo& info, Handover& next) 
   const SnapshotInfo base = run.state.base.value_or(SnapshotInfo{});
   const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;
   // What --full reads again comes after the passes, which may fill the first night of every look, or its last.
-  const bool needs_rereads = (!wind_down.goes_on || hasConfirmedAny(run)) && leftFullUnfinished(run);
+  // If they have left the backlog its half, the next night must not do without a look at the day's changes.
+  const bool has_left_half = run.state.reread.has_had_half || (leftWork(run) && !is_behind);
+  const bool needs_rereads = (!wind_down.goes_on || hasConfirmedAny(run)) && leftFullUnfinished(run) && !has_left_half;
   // The passes may fit no night, and the next can do without them.
   const bool lacks_only_passes =
       !wind_down.goes_on && !run.state.logged && droppedTasks(run) && !leftWork(run) && !rescan_progress.disturbed;

@@ -145,6 +145,10 @@ void planRereads(Planner& run) {
     const int64_t taken = run.context.services.clock().seconds - run.state.walk_began.seconds;
     state.ends = Time{wallClock().seconds + std::max(taken, kLeastSeconds)};
   }
+  const BackupParameters& parameters = run.context.parameters;
+  const int64_t time = run.context.services.clock().seconds;
+  state.has_had_half = parameters.stops_at && !isWindingDown(run) &&
+                       time - parameters.started.seconds < parameters.stops_at->seconds - time;
   run.partition(kObjectsTable, finding(run.width));
 }
 

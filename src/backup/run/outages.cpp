@@ -129,13 +129,15 @@ void Outages::probeUntilAnswered(std::function<void()> body) {
     const auto blocking = std::make_shared<BlockingCalls>();
     blocking->leaveBehind();
     BlockingCalls::watch(blocking);
-    persist(body);
+    persist(body, [this, began = now()](const Error&) {
+      if (hasDeadline() && !hasLostPatience() && !clock_->summary().others_may_reach && restAnswers(now() - began)) clock_->note();
+    });
     clock_->noteRecovery();
   });
 }
 
 // Callers share a probe. While one hangs, no other is made.
-bool Outages::restAnswers() {
+bool Outages::restAnswers(Duration slowness) {
   if (!probe_ || (probe_->ended && now() - *probe_->ended > kProbeLife)) {
     probe_ = start([this] {
       if (source_.answersInPart()) return;
@@ -145,7 +147,8 @@ bool Outages::restAnswers() {
     });
   }
   const std::shared_ptr<Apart> probe = probe_;
-  if (!probe->done.awaitFor(kLeastHang, [&] { return probe->ended.has_value(); })) return false;
+  const Duration limit = std::clamp(kHangFactor * slowness, kLeastHang, kHangBeforeOthersTry);
+  if (!probe->done.awaitFor(limit, [&] { return probe->ended.has_value(); })) return false;
   if (*probe->ended - probe->began > kLeastHang) stalled_at_ = *probe->ended;
   return !probe->failure;
 }

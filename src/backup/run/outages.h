@@ -45,6 +45,7 @@ class Outages {
   template <typename Body, typename Result, typename... Arguments>
   bool call(Wait wait, const Body& body, Result& result, const Arguments&... arguments) {
     while (true) {
+      const Instant began = now();
       try {
         if (!source_.mayHang()) return body(result, arguments...), true;
         const auto own = std::make_shared<Result>();
@@ -52,9 +53,9 @@ class Outages {
         result = std::move(*own);
         return true;
       } catch (const Error& error) {
-        if (error.fault() != Fault::kUnavailable || !restAnswers()) throw;
+        if (error.fault() != Fault::kUnavailable || !restAnswers(now() - began)) throw;
         if (givesUp(wait)) return false;
-        if (wait == Wait::kElsewhere && clock_->summary().others_may_reach) {
+        if (wait == Wait::kElsewhere && (clock_->summary().others_may_reach || hasDeadline())) {
           probeUntilAnswered([=, ... copies = keep(arguments)] {
             Result unused;
             body(unused, copies...);
@@ -85,14 +86,16 @@ class Outages {
   struct Apart;
   std::shared_ptr<Apart> start(std::function<void()> body);
   bool runApart(Wait wait, std::function<void()> body);
-  // For a call whose task may go to another machine, since this one must still learn when the server is back.
+  // For a call whose task is given up for now. It may go to another machine, and this one must still learn when the
+  // server is back. Or it may take long to come to that call again, and the wait must count meanwhile.
   void probeUntilAnswered(std::function<void()> body);
   static Duration patienceOf(const OutageClock& clock, Duration first);
   Duration patience() const { return patienceOf(*clock_, first_patience_); }
   bool hasDeadline() const { return patience() < kPatienceWithoutDeadline; }
   void noteAnswers();
   Duration leastHang(Wait wait) const;
-  bool restAnswers();
+  // A busy source gets longer to answer, by the time that a call has just taken to fail.
+  bool restAnswers(Duration slowness = {});
   bool givesUp(Wait wait);
 
   Source& source_;

@@ -7,15 +7,15 @@ namespace sheaf {
 
 bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step) {
   const ObjectId id = listing.directory.handle.id;
-  if (walk.state.wind_down.postponing != WindDownState::kListingsToo || id == walk.catalog.root) return false;
-  if (listing.directory.urgency.any()) return false;
+  if (walk.state.wind_down.postponing != WindDownState::kListingsToo || listing.directory.urgency.any()) return false;
+  if (known && walk.hasUnseenEntries(id) && !walk.hasUncoveredEntries(id)) {
+    leaveOutstandingListing(id, listing, step);
+    return true;
+  }
+  if (id == walk.catalog.root) return false;
   // A walk before a gap may have set it aside already.
   if (!known || (walk.state.restarts > 0 && walk.table(kNewDirectoriesTable).get(idKey(id)))) {
     step.put(kNewDirectoriesTable, idKey(id), encode(Outstanding{.listing = listing}));
-    return true;
-  }
-  if (walk.hasUnseenEntries(id) && !walk.hasUncoveredEntries(id)) {
-    leaveOutstandingListing(id, listing, step);
     return true;
   }
   if (!hasRows(walk.tables, kLastPendingTable) || !walk.table(kLastPendingTable).get(idKey(id)))
