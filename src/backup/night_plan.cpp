@@ -10,8 +10,8 @@ bool isFull(const NightFacts& facts) {
 }
 
 bool maySpreadRescan(const NightFacts& facts) {
-  return facts.base && !facts.steps_back && facts.parameters.has_deadline && facts.last.rules == describeRules(facts.parameters) &&
-         !facts.last.may_lack_names &&
+  return facts.base && !facts.steps_back && facts.parameters.has_deadline &&
+         facts.last.rules == describeRules(facts.parameters) && !facts.last.may_lack_names &&
          facts.view_made.value_or(facts.last.rescan_progress.began) >= facts.last.rescan_progress.began;
 }
 
@@ -104,7 +104,8 @@ std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
       if (plan.marked) plan.gaps = last.rescan_progress.gaps;
       if (plan.marked || !facts.parameters.rescan) reason.reset();
     }
-    if (!logs.flaw && !has_list && !plan.marked && facts.parameters.rescan && has_just_looked && facts.base->pending > 0) {
+    if (!logs.flaw && !has_list && !plan.marked && facts.parameters.rescan && has_just_looked &&
+        facts.base->pending > 0) {
       // Rescans that just fill the nights would leave no time for what is outstanding.
       plan.puts_off_rescan = true;
       reason.reset();

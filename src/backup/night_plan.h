@@ -40,7 +40,7 @@ struct NightPlan {
   bool marks_all = false;
   bool marked = false;
   uint32_t gaps = 0;
-  bool puts_off_rescan = false;  // RescanProgress::put_off
+  bool puts_off_rescan = false;    // RescanProgress::put_off
   std::optional<BackupMode> scan;  // WindDownState::scan
   bool operator==(const NightPlan&) const = default;
 };

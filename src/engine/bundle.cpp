@@ -5,7 +5,12 @@
 namespace sheaf {
 
 Bundle::Bundle(Store& store, Reachability& reachability, Uplink& uplink, PartWindow& window, std::string key)
-    : store_(store), reachability_(reachability), uplink_(uplink), window_(window), key_(std::move(key)), upload_(store.begin(key_)) {}
+    : store_(store),
+      reachability_(reachability),
+      uplink_(uplink),
+      window_(window),
+      key_(std::move(key)),
+      upload_(store.begin(key_)) {}
 
 void Bundle::add(Object pack, Budget::Lease lease) {
   const ByteView bytes = pack.bytes;

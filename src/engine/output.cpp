@@ -35,7 +35,8 @@ std::vector<Task> Output::run(const Task& task, bool salvage, uint64_t* progress
   }
   keep(step);
   if (intake_ != nullptr) {
-    const auto read = std::ranges::find(step.counts_, "bytes_read", [](const auto& count) { return ByteView(count.first); });
+    const auto read =
+        std::ranges::find(step.counts_, "bytes_read", [](const auto& count) { return ByteView(count.first); });
     intake_->noteRead(task, weight(task), read != step.counts_.end() ? read->second : 0);
   }
   return std::move(step.spawned_);

@@ -23,7 +23,8 @@ constexpr size_t kMostParts = 28;
 
 }  // namespace
 
-Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache, std::function<void()> stored)
+Uploader::Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache,
+                   std::function<void()> stored)
     : store_(store),
       reachability_(reachability),
       cache_(cache),
@@ -104,7 +105,8 @@ Bundle& Uploader::largeBundleOf(uint64_t writer, const std::string& run) {
 }
 
 Bundle& Uploader::beginBundle(std::string key) {
-  const auto bundle = open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, uplink_, parts_, std::move(key)));
+  const auto bundle =
+      open_.emplace_back(std::make_shared<Bundle>(store_, reachability_, uplink_, parts_, std::move(key)));
   start([this, bundle] {
     ++bundles_;
     const absl::Cleanup count = [this] { --bundles_; };

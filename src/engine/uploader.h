@@ -13,8 +13,9 @@ class RunCache;
 class Uploader {
  public:
   // `stored` is called whenever something has arrived.
-  Uploader(Store& store, Reachability& reachability, size_t walkers, RunCache* cache = nullptr,
- std::function<void()> stored = [] {});
+  Uploader(
+      Store& store, Reachability& reachability, size_t walkers, RunCache* cache = nullptr,
+      std::function<void()> stored = [] {});
 
   // These wait only while too many bytes, or too many objects for that many walkers, are on their way.
   void add(Object object);
@@ -58,7 +59,7 @@ class Uploader {
   RunCache* cache_;
   Uplink uplink_;
   Budget bytes_;
-  Budget turns_;  // of puts
+  Budget turns_;         // of puts
   size_t most_bundles_;  // that take packs at once
   PartWindow parts_;
   uint64_t next_ = 0;

@@ -217,8 +217,7 @@ bool WalkerConnection::isExcused(const WalkerMessage& message) const {
   const Credit& wanted = message.credit ? message.credit->wanted : credit_.account.wanted;
   const bool held_back = std::ranges::any_of(credit_.delays, &Delays::held_back);
   return !busy() || held_back || message.waits_with_limit || !message.object.empty() || borrowed_ > 0 ||
-         (intake_ && !state_.uploader.uplink().isIdle()) ||
-         std::ranges::any_of(wanted, std::identity());
+         (intake_ && !state_.uploader.uplink().isIdle()) || std::ranges::any_of(wanted, std::identity());
 }
 
 void WalkerConnection::apply(Report report) {

@@ -88,8 +88,7 @@ void WalkerPool::dropIfTooLate() {
 
 void WalkerPool::renewIntake() {
   std::optional<uint64_t> room;
-  if (const std::optional<Duration> left = timeLeft())
-    {
+  if (const std::optional<Duration> left = timeLeft()) {
     const uint64_t all = uploader_.roomWithin(*left / kUploadsBeforeDeadline);
     room = (all + walkers_.size() - 1) / walkers_.size();
   }

@@ -56,7 +56,8 @@ TEST_F(ChooseNight, ScansAfterTheDaysChangesOnlyWithADeadlineAndALogThatTellsAll
   parameters.full = true;
   EXPECT_EQ(plan(), NightPlan{BackupMode::kFull});
   parameters.has_deadline = true;
-  EXPECT_EQ(plan(), (NightPlan{.mode = BackupMode::kLog, .marks_all = true, .marked = true, .scan = BackupMode::kFull}));
+  EXPECT_EQ(plan(),
+            (NightPlan{.mode = BackupMode::kLog, .marks_all = true, .marked = true, .scan = BackupMode::kFull}));
   for (bool* doubt : {&last.rescan_cut_short, &last.may_lack_names, &last.rescan_progress.missed_name,
                       &parameters.exclude_caches, &facts.steps_back}) {
     *doubt = true;

@@ -131,7 +131,8 @@ class Season {
   Time clock() const { return {wallClock().seconds + world_.skew_seconds[0], wallClock().nanoseconds}; }
 
   void drawFaults(Group& faults, Duration length) {
-    // Without a log, a night that rescans must be long enough to look at each file. Lists lead to one if they fall behind.
+    // Without a log, a night that rescans must be long enough to look at each file. Lists lead to one if they fall
+    // behind.
     const bool may_rescan = guide_ == Guide::kNothing || (guide_ == Guide::kList && has_left_work_);
     cluster_.most_operations = 1s / world_.spread(20ms, may_rescan ? 60ms : 500ms);
     if (draws(0.4, "slow link")) cluster_.store.link_rate = world_.between(25'000, 100'000);
@@ -169,13 +170,15 @@ class Season {
       parameters.started = clock();
       parameters.stops_at = later(parameters.started, end - now());
       Bytes result;
-      if (!within(end - now(), [&] { result = backUp(parameters, {{parameters.started, *parameters.stops_at, true}}); }))
+      if (!within(end - now(),
+                  [&] { result = backUp(parameters, {{parameters.started, *parameters.stops_at, true}}); }))
         fail(Fault::kFailed, "the night has no snapshot by its deadline");
       info = backupResultOf(result).snapshot;
       return result;
     };
     // As the command does, after a run that has only gone on with earlier work.
-    if (const Bytes result = backUpInTime(); guide_ == Guide::kNothing && end - now() > kNight / 3 && isWorthAnotherLook(result, end - now())) {
+    if (const Bytes result = backUpInTime();
+        guide_ == Guide::kNothing && end - now() > kNight / 3 && isWorthAnotherLook(result, end - now())) {
       parameters.full = false;
       backUpInTime();
     }

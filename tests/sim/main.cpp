@@ -52,7 +52,7 @@ const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"restart-lost-link", restartThenLostLinkWorkload},
                                                     {"short-outage", shortOutageWorkload},
                                                     {"deadlines", deadlinesWorkload},
-{"tape", tapeWorkload},
+                                                    {"tape", tapeWorkload},
                                                     {"erasures", erasuresWorkload},
                                                     {"late-hold", lateHoldWorkload},
                                                     {"nights", nightsWorkload}};

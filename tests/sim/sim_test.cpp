@@ -84,6 +84,12 @@ TEST(Simulator, ALinkThatMostMachinesLoseCostsNoFile) {
   EXPECT_TRUE(sweep(lostRackWorkload, "lost-rack", 20).contains("lost link"));
 }
 
+TEST(Simulator, EveryNightEndsInTimeWithTheDaysChanges) {
+  sweepUntilSeen(deadlinesWorkload, "deadlines", 30,
+                 {"pending work", "new data", "damage", "--full", "--rescan", "slow link", "far store", "slow command",
+                  "dead data server", "dead metadata server", "clock steps back"});
+}
+
 TEST(Simulator, ManyMachinesWaitOnceForAServerThatIsDown) { sweep(wideOutageWorkload, "wide-outage", 3); }
 
 TEST(Simulator, NoMachineLeadsTwiceBehindAFrozenServer) { sweep(frozenServerWorkload, "frozen-server", 2); }

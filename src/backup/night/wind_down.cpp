@@ -110,8 +110,8 @@ bool isWindingDown(const Planner& run) { return windDownOf(run.stage.counters) !
 
 void countFilesDue(Planner& run) {
   uint64_t rows = 0;
-  for (const TableId work : {kDirtyObjects, kDirtyPlaces, kNewNamesTable, kHintsTable, kHintedNamesTable, kDeferredTable,
-                             kNewDirectoriesTable, kOutstandingTable, kLargeFilesTable, kTurnsTable}) {
+  for (const TableId work : {kDirtyObjects, kDirtyPlaces, kNewNamesTable, kHintsTable, kHintedNamesTable,
+                             kDeferredTable, kNewDirectoriesTable, kOutstandingTable, kLargeFilesTable, kTurnsTable}) {
     for (const TableId id : {work, inputOf(work)}) {
       rows += rowCount(tableOf(run.stage.tables, id));
     }

@@ -8,11 +8,11 @@ namespace sheaf {
 struct ListState {
   bool in_rescan = false;  // it goes on with a rescan of several nights, and follows its list first
   bool of_view = false;
-  uint64_t stamp = 0;     // rows up to this are older than what the list has led to
-  bool followed = false;  // to its end, before the run began to wind down
+  uint64_t stamp = 0;        // rows up to this are older than what the list has led to
+  bool followed = false;     // to its end, before the run began to wind down
   bool has_backlog = false;  // which waits until the list has been followed
-  bool doubted = false;   // its paths have been asked for, after an error (backup/list/unsaved_links.h)
-  bool respelt = false;   // backup/list/spellings.h
+  bool doubted = false;      // its paths have been asked for, after an error (backup/list/unsaved_links.h)
+  bool respelt = false;      // backup/list/spellings.h
 };
 
 }  // namespace sheaf

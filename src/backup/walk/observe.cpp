@@ -1,8 +1,8 @@
 #include "backup/walk/observe.h"
-#include "backup/walk/postpone.h"
 
 #include <xxhash.h>
 
+#include "backup/walk/postpone.h"
 #include "backup/walk/predecessors.h"
 
 namespace sheaf {
