@@ -71,6 +71,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [On NFSv4 an opened directory never kept its older rights](short-nights/older-rights-on-nfs4.md)
 - [A file kept more names than links, and nothing owned up to it](short-nights/a-pending-file-with-no-count.md)
 - [Nights that ended without a snapshot](short-nights/nights-without-a-snapshot.md)
+- [A night had no snapshot behind a slow link, or with a large backlog](short-nights/a-slow-link.md)
+- [What the seeded deadlines found](short-nights/seeded-deadlines.md)
 - [One user's deep folder or many links cost everybody's night from a list](short-nights/one-users-folder-in-a-list.md)
 - [A dead data server stopped the rolling rescan of everything else](short-nights/a-dead-server-stopped-the-rolling-rescan.md)
 - [A command finished yesterday's run, and saved nothing of the day](short-nights/a-command-that-only-finished-anothers-run.md)

@@ -8,6 +8,19 @@
 
 **Test:** `ReportedDamage.WaitsBehindTheDaysChangesAndIsReadOnce`.
 
-**Open.** `--full` and `--rescan` still scan before they read the log, so a first night that is too short for the scan saves no edits. The next one does. Nights from a list and rescans read damaged files as they meet them. Neither of two ways was built: a plain run first could use up the night and lose the option, and marking all as unseen makes a night from the log of it, which verifies no base and does not count as a full one. `NightsThatGain.AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits` is expected to fail.
+**`--full` and `--rescan`** scanned before they read the log, so a night that was too short for the scan saved no edits. The nights after it took the whole tree for unseen, and passed over the records about all that the scan had not reached.
+
+With a deadline and a log without a gap, such a night is now one from the log. It marks every directory for the scan, as the second night did, but as *covered*: its records are followed. The scan is then the last of the backlog, and keeps its place from the first night on. The run still verifies its base, and its snapshot counts as a full one or a rescan.
+
+| Option | Why not |
+|---|---|
+| A plain run first, and then the scan | Two snapshots for each command, and later nights would starve as before. |
+| Visit the changed objects by id ahead of the scan | It saves no new name, and the cut catch-up lists those files as pending. |
+| Stop the scan at half of the night | The edits would have only a share, and the scan by id keeps no place. |
+| The rolling rescan, with a share of all | It only compares, and a name that differs begins a real rescan. |
+
+**Without a log,** a walk read damaged files as it met them. It now takes only their status, and those that are unchanged wait with the large files. A night from a list follows that before it makes hints of what is damaged or pending.
+
+`NightsThatGain.AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits` and the [seeded deadlines](seeded-deadlines.md) show these. A test of open files that needs a walk with a deadline now changes a rule to get one.
 
 **The second reading.** The catch-up trial excused a walk whenever the last snapshot said that a rescan was put off, so it took the backup's word. Now it does so only if the trial had itself given that night a reason to walk.

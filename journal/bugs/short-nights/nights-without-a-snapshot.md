@@ -15,9 +15,6 @@ By reading, the worker that watches a joiner's mounts did not pass on `isHeldUp`
 
 **Cost.** A list that needs over half of the night is now given up. A job that is short of processes works in one lane at a time.
 
-**Still open.**
-
-- The time for winding down follows only the files that were saved. A million pending files on two walkers need more, and so does a store whose link carries less than 256 MiB for each job in that time: `Uploader.HoldsNoMoreThanASlowLinkCarriesInAMinute`.
-- A lead that begins after the clock's step knows nothing of it.
+**Mended later:** [a slow link and a large backlog](a-slow-link.md), and [a lead that begins after the clock's step](seeded-deadlines.md).
 
 **The second reading.** The test of a command that hangs lost its case of `--changes-command`, which asked for no snapshot. Its replacement asks for a complete one, and still for the end of the children. Its night has 30 s instead of 1 s, which the rescan needs; so no test has a list that hangs when no time is left at all.

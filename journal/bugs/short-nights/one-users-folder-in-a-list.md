@@ -6,12 +6,12 @@
 |---|---|---|---|---|
 | 20,000 nested folders, and a young file at the end | Walkers were replaced as stuck, and no night had a snapshot. | To see whether a hint above covers a path, a key was built for each of its directories: 50 GB. | It goes down from the root, and skips to where the next key leaves the path. | The other user's edit is saved. |
 | A file with 60,000 links, all in the list, and `--exclude-caches` | `incomplete` after 38 s, without the edit | Each hint read all of the file's names, in case one is a cache tag. | A walker remembers the tags among the names of files with many links. | `complete` after 11 s, on a crowded machine |
+| A young file in each of 1,000 nested folders | A job took 1,580 MiB, and the night had no snapshot. | What is tried again became a hint by its whole path: 128 MB of keys. | Beyond 4 KiB of path, one hint stands for all below. So that folder is rescanned whenever something in it is tried again. | 23 MiB |
 
-**Tests.** `ChangeList.ADeepPathCostsInProportionToItsLength` (14 MB of keys without the fix, for a path of 14 kB), `AHintAboveAPathIsFoundWhateverSortsBetween`, and `AFilesNamesAreNotReadAgainForEachLinkThatItNames`.
+**Tests.** `ChangeList.WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth`, `ADeepPathCostsInProportionToItsLength` (14 MB of keys without the fix, for a path of 14 kB), `AHintAboveAPathIsFoundWhateverSortsBetween`, and `AFilesNamesAreNotReadAgainForEachLinkThatItNames`.
 
 **Still open.**
 
 - That first night is still `incomplete` after 45 s. What else is slow there was not traced.
-- What is tried again becomes a hint by its whole path. With a file in each of 1,000 nested folders, a job takes 1.5 GiB: `ChangeList.WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth`.
 - When half of 500,000 files return from `~lost`, the night reads 7.3 GB of tables. Fetching the blocks of `~lost` in place of its pages left 6.2 GB, so that was undone. The lookups must be joined by id.
 - A walker had 821 MiB in the audit of 200 million files.
