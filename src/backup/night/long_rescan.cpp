@@ -296,6 +296,7 @@ void handOnRescan(const Planner& run, const SnapshotInfo& info, Handover& next) 
         std::max(wind_down.entries_in_turns, looked_at_all ? run.handover().entries_in_a_night : 0);
   if (info.pending == 0) return;
   RescanProgress& rescan_progress = next.rescan_progress = wind_down.rescan_progress;
+  if (wind_down.scan) rescan_progress.marked = cutRescanShort(run);
   next.rescan_cut_short = rescan_progress.marked || cutRescanShort(run);
   next.first_round = !run.state.base || run.handover().first_round;
   if (!keepsPlace(run.state)) return;
