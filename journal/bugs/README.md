@@ -63,6 +63,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A crash undid changes that a run had seen](changing-trees/undone-changes.md)
 - [What was not read was saved as a value](changing-trees/what-was-not-read-was-saved-as-a-value.md)
 - [Young files stalled a long rescan that followed lists](changing-trees/young-files-stalled-a-rescan-with-lists.md)
+- [`missed_changes` blamed the log for files that a job held open](changing-trees/an-open-handle-was-a-missed-change.md)
 
 ## Short nights and pending work
 
@@ -246,6 +247,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [The cache's links took the descriptors that the lead needed](engine/the-cache-took-the-leads-descriptors.md)
 - [One machine that lost its way to S3 slowed the whole backup](engine/most-homes-were-cut-off.md)
 - [In an outage, a job's memory grew with its walkers](engine/each-walker-had-its-own-bound.md)
+- [A slow machine with most of the jobs passed for a slow server](engine/most-jobs-were-one-machine.md)
 
 ## Stores, ledgers and keys
 

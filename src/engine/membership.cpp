@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace sheaf {
 namespace {
@@ -171,14 +172,24 @@ std::vector<Member*> Membership::available() const {
     return any_healthy ? member->healthy() : !member->status.stopping;
   });
   const auto backs_off = [](const Member* member) { return member->status.backing_off; };
-  if (2 * std::ranges::count_if(able, backs_off) <= std::ssize(able)) std::erase_if(able, backs_off);
+  std::multiset<uint64_t> slow;
+  for (const Member* member : able | std::views::filter(backs_off)) slow.insert(member->status.machine);
+  const auto is_elsewhere = [&](const Member* member) { return !slow.contains(member->status.machine); };
+  if (!hasSharedCause(slow, able.size(), std::ranges::any_of(able, is_elsewhere))) std::erase_if(able, backs_off);
   return able;
 }
 
-bool Membership::isSlow(const std::string& job, Duration ledger, Duration store) const {
+bool hasSharedCause(const std::multiset<uint64_t>& machines, size_t jobs, bool has_other_machine) {
+  return 2 * machines.size() > jobs && (*machines.begin() != *machines.rbegin() || !has_other_machine);
+}
+
+bool Membership::isSlow(const std::string& job, uint64_t machine, Duration ledger, Duration store) const {
   std::optional<uint32_t> ledger_ms;
   uint32_t commit_ms = 0;
-  for (const Member* member : available()) {
+  std::vector<Member*> others = available();
+  const auto is_here = [machine](const Member* member) { return member->status.machine == machine; };
+  if (!std::ranges::all_of(others, is_here)) std::erase_if(others, is_here);
+  for (const Member* member : others) {
     if (member->status.job == job || member->status.backing_off) continue;
     ledger_ms = std::max(ledger_ms.value_or(0), member->status.ledger_ms);
     commit_ms = std::max(commit_ms, member->status.commit_ms);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <list>
+#include <set>
 
 #include "engine/allowance.h"
 #include "engine/distance.h"
@@ -87,7 +88,7 @@ class Membership {
   std::vector<Member*> available() const;
   // Whether `job` is slow, and another is not. As the lead it would hold all up at every steal, and between stages.
   // `ledger` and `store` are how long each has last taken to answer it.
-  bool isSlow(const std::string& job, Duration ledger, Duration store) const;
+  bool isSlow(const std::string& job, uint64_t machine, Duration ledger, Duration store) const;
 
   // From a server of the source that another machine may reach. It keeps its shards, and gets no more.
   bool isCutOff(uint64_t machine) const;
@@ -134,5 +135,9 @@ class Membership {
   uint64_t notices_ = 0;
   Counters announced_;
 };
+
+// Whether slow jobs, given by their machines, wait for a server. They do if they are most, unless they share one
+// machine and there is another.
+bool hasSharedCause(const std::multiset<uint64_t>& machines, size_t jobs, bool has_other_machine);
 
 }  // namespace sheaf

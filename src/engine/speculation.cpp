@@ -22,7 +22,7 @@ void Speculation::update(const Holders& holders, size_t jobs, const std::vector<
     const auto holder = holders.find(pair.first);
     return holder == holders.end() || holder->second->job().status.job != pair.second.holder || pair.second.waited < 0s;
   });
-  size_t late = 0;
+  std::multiset<uint64_t> late;  // jobs, by their machines
   for (const auto& [shard, slot] : holders) {
     const bool asked = slot->order().thieves > 0;
     if (asked) watches_.try_emplace(shard, Watch{slot->job().status.job, now(), slot->status().tasks_run});
@@ -32,14 +32,16 @@ void Speculation::update(const Holders& holders, size_t jobs, const std::vector<
     if (asked) watch.last_asked = now();
     const bool asked_lately = now() - watch.last_asked < kSmallSteal;
     if (!watch.trial) watch.waited += asked ? elapsed : (asked_lately ? elapsed * 2 / 3 : -elapsed / kForgiveness);
-    late += watch.waited > kSpeculationPatience / 2 ? 1 : 0;
+    if (watch.waited > kSpeculationPatience / 2) late.insert(slot->job().status.machine);
   }
-  // If most jobs are late, they wait for a server, and so would their copies.
-  const bool shared_cause = 2 * late > jobs;
+  // Their copies would wait for that server too.
+  const auto is_elsewhere = [&](const MemberSlot* slot) { return !late.contains(slot->job().status.machine); };
+  const bool shared_cause = hasSharedCause(late, jobs, std::ranges::any_of(idle, is_elsewhere));
   for (auto& [shard, watch] : watches_) {
-    const MemberSlot& holder = *holders.at(shard);
+    const std::string& id = shard;
+    const MemberSlot& holder = *holders.at(id);
     const auto may_copy = [&](const MemberSlot* slot) {
-      return slot->job().status.machine != holder.job().status.machine || watch.waited > kSpeculationPatienceAtHome;
+      return slot->job().status.machine != holder.job().status.machine || mayCopyAtHome(id);
     };
     if (watch.trial) {
       endIfDecided(watch, holder.status());

@@ -16,6 +16,8 @@ class Speculation {
   void update(const Holders& holders, size_t jobs, const std::vector<MemberSlot*>& idle);
   // The shards that should have a copy now, with their quotas.
   std::map<std::string, uint64_t> trials() const;
+  // Whether the copy of one of those may run on the holder's own machine, which is likely to be as slow.
+  bool mayCopyAtHome(const std::string& shard) const { return watches_.at(shard).waited > kSpeculationPatienceAtHome; }
 
  private:
   struct Trial {

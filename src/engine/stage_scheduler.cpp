@@ -244,6 +244,7 @@ void StageScheduler::startCopies(std::vector<MemberSlot*>& idle, const Holders& 
     const auto elsewhere = std::find_if(idle.rbegin(), idle.rend(), [&](const MemberSlot* slot) {
       return slot->job().status.machine != holder.status.machine;
     });
+    if (elsewhere == idle.rend() && !speculation_.mayCopyAtHome(id)) continue;
     if (elsewhere != idle.rend()) std::swap(*elsewhere, idle.back());
     if (&idle.back()->job() == &holder) continue;
     Assignment copy = assignmentOf(shards_.open().at(id));

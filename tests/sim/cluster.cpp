@@ -190,7 +190,13 @@ Run Cluster::driveIn(Servers& servers, Group& jobs, const std::string& kind, con
   });
   world.trace("the {} run {} is open", kind, run.id);
   for (Node machine = 0; machine < machines; ++machine) {
-    for (uint32_t job = 0; job < jobs_each; ++job) jobs.spawn([this, machine, drive] { keepJob(machine, *drive); });
+    const uint32_t count = jobs_each + (machine + 1 == machines ? more_jobs_on_last : 0);
+    for (uint32_t job = 0; job < count; ++job) {
+      jobs.spawn([this, machine, drive] {
+        if (machine == latecomer) sleepFor(300ms);
+        keepJob(machine, *drive);
+      });
+    }
   }
   drive->ended.await([&] { return !run.live(); });
   world.trace("the {} run {} has ended", kind, run.id);

@@ -57,6 +57,8 @@ class Cluster : public Servers {
   std::optional<uint32_t> walkers_each;
   uint64_t checkpoint_interval_ms;
   uint32_t jobs_each = 1;
+  uint32_t more_jobs_on_last = 0;
+  std::optional<Node> latecomer;            // its jobs start once another has the lead
   bool outlives_ledger = false;             // every run, as a backup does
   std::optional<uint64_t> most_operations;  // the cap of its runs
   uint64_t files_withdrawn = 0;             // from the source after the run had gone back, so it cannot read them again

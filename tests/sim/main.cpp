@@ -27,6 +27,8 @@ struct Options {
 
 const std::map<std::string, Workload> kWorkloads = {{"tally", tallyWorkload},
                                                     {"straggler", stragglerWorkload},
+                                                    {"large-straggler", largeStragglerWorkload},
+                                                    {"slow-lead", slowLeadWorkload},
                                                     {"lost-source", lostSourceWorkload},
                                                     {"lost-ledger", lostLedgerWorkload},
                                                     {"lost-stage", lostStageWorkload},

@@ -90,6 +90,16 @@ TEST(Simulator, EveryNightEndsInTimeWithTheDaysChanges) {
                   "dead data server", "dead metadata server", "clock steps back"});
 }
 
+TEST(Simulator, ASlowMachineCostsLittleEvenIfItHasMostJobs) { sweep(largeStragglerWorkload, "large-straggler", 30); }
+
+// A known issue: it gives up the role only after it has stored two stages slowly.
+TEST(Simulator, ALeadWithASlowWayToTheStoreCostsLittle) {
+  bool cost_much = false;
+  for (uint64_t seed = 0; seed < 20 && !cost_much; ++seed)
+    cost_much = simulate(slowLeadWorkload, seed).failure.starts_with("a slow machine cost");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cost_much), "cost_much");
+}
+
 TEST(Simulator, ManyMachinesWaitOnceForAServerThatIsDown) { sweep(wideOutageWorkload, "wide-outage", 3); }
 
 TEST(Simulator, NoMachineLeadsTwiceBehindAFrozenServer) { sweep(frozenServerWorkload, "frozen-server", 2); }

@@ -22,6 +22,8 @@ using Workload = void (*)(Simulation&);
 void tallyWorkload(Simulation& simulation);
 // The same twice, with no fault but that one machine turns slow in the second run. That must cost little time.
 void stragglerWorkload(Simulation& simulation);
+void largeStragglerWorkload(Simulation& simulation);
+void slowLeadWorkload(Simulation& simulation);
 // One machine loses the source for good. The others must do its tasks.
 void lostSourceWorkload(Simulation& simulation);
 // Whoever has the lead's role is silent for many seconds while it plans a stage.

@@ -217,6 +217,30 @@ void hobble(Cluster& cluster, Node machine, Duration lag) {
   }
 }
 
+// One machine has four of the five jobs, and `turn_slow` is called as they begin.
+void requireSmallCostOfLargeMachine(Simulation& simulation, Node latecomer, const std::function<void()>& turn_slow) {
+  World& world = simulation.world;
+  Cluster& cluster = simulation.cluster;
+  cluster.walkers_each = 2;
+  cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  const Shape shape{.entries = world.between(100, 400), .fan_out = 10, .width = 8, .task_ns = 100'000'000};
+  Duration took{};
+  const auto timed = [&](const auto& work) {
+    const Instant started = now();
+    work();
+    took = now() - started;
+  };
+  cluster.machines = 1;
+  tally(simulation, shape, timed);
+  const Duration alone = took;
+  cluster.machines = 2;
+  cluster.more_jobs_on_last = 3;
+  cluster.latecomer = latecomer;
+  world.later(world.spread(100ms, 1s), turn_slow);
+  tally(simulation, shape, timed);
+  if (took > alone + 20s) fail(Fault::kFailed, "a slow machine cost {:.1f} s", toSeconds(took - alone));
+}
+
 }  // namespace
 
 void tallyWorkload(Simulation& simulation) {
@@ -313,6 +337,16 @@ void stragglerWorkload(Simulation& simulation) {
   tally(simulation, shape, timed);
   world.trace("took {:.1f} s, and {:.1f} s are due to the lost share", toSeconds(took), toSeconds(share));
   if (took > share + 20s) fail(Fault::kFailed, "a slow job cost {:.1f} s beyond its share", toSeconds(took - share));
+}
+
+void largeStragglerWorkload(Simulation& simulation) {
+  requireSmallCostOfLargeMachine(simulation, 1,
+                                 [&] { hobble(simulation.cluster, 1, simulation.world.spread(500ms, 2s)); });
+}
+
+void slowLeadWorkload(Simulation& simulation) {
+  requireSmallCostOfLargeMachine(simulation, 0,
+                                 [&] { simulation.world.lag[{1, kStore}] = simulation.world.lag[{kStore, 1}] = 2s; });
 }
 
 void lostSourceWorkload(Simulation& simulation) {

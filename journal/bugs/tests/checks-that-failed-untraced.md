@@ -14,7 +14,7 @@ The ledger was lost at 33.39 s, and the lead noticed at 33.71. Between the two, 
 
 When a metadata server died during the rolling rescan, `simfs judge` objected to thousands of `lookup_failed` entries: 5,888 of 83,000 in a repetition on 0.7.0. In one directory, the four names were exactly those of its subdirectories that lay on the dead server.
 
-**The judge was wrong.** A lookup asks the directory's server, and then that of what it finds. A failed one has no id, so the judge knew only the first. It now finds the name's object in its own history. `test_a_lookup_may_fail_only_if_*` failed without that, and holds it to object for any other name. Today's code lists no errors in that scene.
+**The judge was wrong.** A lookup asks the directory's server, and then those of what it finds. A failed one has no id, so the judge knew only the first. It now finds the name's object in its own history. `test_a_lookup_may_fail_only_if_*` failed without that, and holds it to object for any other name. Today's code lists no errors in that scene.
 
 ## A hung source that held up another
 

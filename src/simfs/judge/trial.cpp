@@ -89,10 +89,10 @@ void Trial::noteAboveUnread(Id id) {
 bool Trial::wasTrue(const Skip& skip) const {
   if (skip.reason == "pending" || (skip.reason == "hidden" && !skip.error && unseen(skip.id))) return true;
   if (skip.error && skip.error_number == EHOSTDOWN) {
-    // A lookup also asks the server of what it finds.
+    // A lookup also asks the servers of what it finds.
     const auto wasFoundAway = [&](Id id) {
       const auto isTheName = [&](const Tenure& each) { return each.parent == skip.parent && each.name == skip.name; };
-      return std::ranges::any_of(history.tenures(id, window), isTheName) && history.wasDown(serverOf(id), window);
+      return std::ranges::any_of(history.tenures(id, window), isTheName) && lackedAServer(history, id, window);
     };
     return lackedAServer(history, skip.id, window) || lackedAServer(history, skip.parent, window) ||
            (skip.reason == "lookup_failed" &&

@@ -4,9 +4,11 @@ import signal
 
 import pytest
 
+from checkpoint_gate import HeldRun
 from event_clock import hurried
+from mounts import needs_root
 from programs import simfs
-from simfs_tools import judge
+from simfs_tools import judge, mounted
 
 pytestmark = hurried
 DAY = 86400
@@ -73,3 +75,17 @@ def test_a_run_that_was_stopped_in_the_wait_for_its_sweep_is_published_without_t
     assert clock.now() - began < 600
     assert [snapshot["verdict"] for snapshot in repo.json("snapshots")] == 3 * ["complete"]
     judge(repo, source)
+
+
+@needs_root
+def test_a_write_through_a_handle_that_the_log_shows_is_no_missed_change(repo, source, clock, tmp_path):
+    with mounted(source, tmp_path / "mount") as root, open(root / "log", "ab", buffering=0) as log:
+        log.write(b"first")
+        repo.backup(source, *NIGHT)
+        clock.skip(3 * DAY)
+        log.write(b"before")
+        night = HeldRun(repo, "backup", source, *NIGHT, phase="refreshing")
+        log.write(b"meanwhile")
+        summary = night.finish().summary
+    assert "catch-up/judge share" in [stage["name"] for stage in summary["stages"]]
+    assert summary["missed_changes"] == 0
