@@ -24,12 +24,13 @@ Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from tri
 
 ## Not traced
 
-- After a power cut, a resumed `--overwrite` once kept a stale hard-linked file as `changed_since`.
-- No sync lies between a restore's note and the change after it, so with several metadata servers the note might be lost alone.
-- A killed `restore --in-order`, followed by a plain restore, leaves its `.sheaf-*` folder.
 - A wholly frozen FUSE source gave no snapshot with a deadline of 100 s, also before these fixes.
-- By reading: a further backup that starts late gives its list command only half of what is left. With under an eighth of the night left there is none, and no word of that. An outage as it opens may repeat `--full`. A busy file that is made anew each day loses its count on a pending night.
+- By reading: a further backup that starts late gives its list command only half of what is left. With under an eighth of the night left there is none, and no word of that. A busy file that is made anew each day loses its count on a pending night.
 - Of the checks that failed on 0.7.0, only the false gap is traced. Left are one seed of the background tasks with a lost ledger, the guest's count, the judge's excuses, a vault that refused every pull, and one failure with a hung source.
+
+Since traced: [a user's closed TARGET](bugs/restores/a-target-closed-to-its-owner.md), and [a note that was lost alone](bugs/restores/a-note-lost-alone.md).
+
+A killed `restore --in-order` keeps its `.sheaf-*` folder through a later plain restore, and must. It is another restore, and still open: `sheaf hold` names it, and its own command ends it and removes the folder. One that was killed, and one that is paused on another machine with a scratch of its own, answer every call alike. The folder has that one's beginning, without which it could overwrite users' work.
 
 ## After the work on speed
 

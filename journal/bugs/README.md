@@ -306,6 +306,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Restores
 
+- [A power cut took a restore's note, and left the change that it explained](restores/a-note-lost-alone.md)
 - [A new attempt read a clock slowly, and replaced the first edits](restores/a-slow-reading-dated-edits-back.md)
 - [After an erasure, a restore in order filled its directories in sight](restores/an-erasure-lifted-the-veil.md)
 - [A user's restore exited with 1 if TARGET itself was closed to her](restores/a-target-closed-to-its-owner.md)

@@ -249,6 +249,8 @@ void makeAndList(Context& context, std::vector<DirectoryTask> directories, size_
   parallelFor(directories.size(), context.callsAtOnce(), [&](size_t i) {
     if (!makeDirectory(context, directories[i], records[i], step)) directories[i].id = {};
   });
+  // The next tasks change these directories.
+  if (context.parameters.overwrite != Overwrite::kNever) context.staging.secureNotes();
   JoinCursor names(context.snapshot.names(), directories);
   JoinCursor chosen(context.table(kChosen), last);
   NameSorter sorter(context, step);

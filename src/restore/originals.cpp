@@ -288,9 +288,13 @@ void Originals::removeToken(TargetObject& directory) {
 
 void Originals::change(const TargetDirectory& in, TargetObject& directory, std::optional<uint32_t> mode,
                        absl::FunctionRef<void()> call) {
-  if (parameters_.overwrite == Overwrite::kNever) return call();
+  if (parameters_.overwrite == Overwrite::kNever) {
+    staging_.secureNotes();
+    return call();
+  }
   const Attributes before = directory.attributes();
   if (hasDirectory(in, directory, before)) note(directory, withMode(before, mode.value_or(before.mode)));
+  staging_.secureNotes();
   const bool was_quiet = isQuiet(in, directory);
   call();
   if (was_quiet) noteQuiet(in, directory);
@@ -317,6 +321,7 @@ bool Originals::noteFile(const TargetDirectory& in, TargetObject& file, const At
   if (file.status().ctime != attributes.ctime || !isUnchanged(in, file, attributes)) return false;
   if (digest) addNote(noteOnContents(looks, *digest));
   addNote(digest ? noteOnContents(looks) : looks);
+  staging_.secureNotes();
   return true;
 }
 

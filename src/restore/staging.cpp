@@ -190,6 +190,7 @@ std::optional<uint32_t> Staging::make(uint32_t passes, RestoreRecord& record, co
   }
   makePrivate(*top, kNotes);
   note_root();
+  secureNotes();
   // Only now, since making `top` may have given the root a later ctime than that has.
   makePrivate(*top, fmt::format("{}{}{}", attempt_, kRecordInfix, toHex(encode(record))));
   if (has_many_clocks) top->remove(kFirstStamp, FileType::kSymlink);
@@ -271,7 +272,19 @@ void Staging::addNote(ByteView note) {
     const std::unique_ptr<TargetObject> directory = makePrivate(*requireOwn(findNotes()), path.directory);
     const Attributes empty{.type = FileType::kRegular, .mode = S_IRUSR | S_IWUSR};
     if (const auto file = directory->create(path.name, empty, {directory.get(), path.name})) file->close();
+    ++notes_added_;
   });
+}
+
+void Staging::secureNotes() {
+  const uint64_t wanted = notes_added_;
+  if (wanted == notes_secured_ || !target_.habits().commits_apart) return;
+  // One sync serves all who wait for it.
+  const Budget::Lease turn = securing_.take();
+  if (wanted <= notes_secured_) return;
+  const uint64_t added = notes_added_;
+  target_.sync();
+  notes_secured_ = added;
 }
 
 bool Staging::hasNote(ByteView note) {

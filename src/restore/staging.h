@@ -83,6 +83,8 @@ class Staging {
   std::optional<RestoreRecord> earlierRecord();
   // A note is any fact, in bytes. It lasts through all attempts. One that comes after the restore's end is dropped.
   void addNote(ByteView note);
+  // Between notes and the changes that they explain, lest a loss of power take only the notes.
+  void secureNotes();
   bool hasNote(ByteView note);
   void removeNote(ByteView note);
   // The directory of this attempt's census (census.h), which lasts as the notes do; and those of all attempts.
@@ -206,6 +208,9 @@ class Staging {
   std::map<Area, OpenArea> open_;
   Budget opening_{1};
   Budget looking_{1};
+  Budget securing_{1};
+  uint64_t notes_added_ = 0;
+  uint64_t notes_secured_ = 0;
   std::map<Area, Instant> believed_until_;
 };
 

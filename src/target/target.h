@@ -214,6 +214,8 @@ class Target {
     bool holds_writes_back = true;
     // Each of its servers stamps changes by a clock of its own.
     bool has_many_clocks = false;
+    // A loss of power can take one change of a name, and leave a later one that another server has made.
+    bool commits_apart = false;
     // A machine adds the names of a directory one by one, and each waits for a server. So one with more than these
     // takes long, whatever else is idle.
     size_t huge_names = SIZE_MAX;

@@ -7,6 +7,28 @@
 namespace sheaf {
 namespace {
 
+// Reading the servers' clocks takes a real network, and these all have the same.
+class WithOneClock final : public Target {
+ public:
+  explicit WithOneClock(std::unique_ptr<Target> inner) : inner_(std::move(inner)) {}
+
+  Habits habits() const override {
+    Habits habits = inner_->habits();
+    habits.has_many_clocks = false;
+    return habits;
+  }
+  Handle root() const override { return inner_->root(); }
+  void forward(const Handle& veil) override { inner_->forward(veil); }
+  std::unique_ptr<TargetObject> open(const Handle& handle, FileType type) override {
+    return inner_->open(handle, type);
+  }
+  void sync() override { inner_->sync(); }
+  Throttle& throttle() override { return inner_->throttle(); }
+
+ private:
+  std::unique_ptr<Target> inner_;
+};
+
 class PowerCutScene {
  public:
   PowerCutScene(simfs::VirtualCluster& cluster, uint64_t seed) : cluster_(cluster), scene_(seed) {
@@ -42,6 +64,22 @@ class PowerCutScene {
     return count;
   }
 
+  // Of what was restored, it opens the directories and writes to the file with two names. Restores then overwrite.
+  void spoil() {
+    const std::unique_ptr<Target> target = open();
+    const std::unique_ptr<TargetObject> root = target->open(target->root(), FileType::kDirectory);
+    const std::unique_ptr<TargetObject> top = root->lookUp("top");
+    top->lookUp("d")->adjust({.owner = 0, .mode = 0777});
+    top->lookUp("d")->remove("2", FileType::kRegular);
+    for (TargetObject* directory : {root.get(), top.get()}) directory->adjust({.mode = 0777});
+    const std::unique_ptr<TargetObject> file = root->lookUp("link");
+    file->write({{{0, 7}}, "damaged"}, 7);
+    file->close();
+    target->sync();
+    sleepFor(3s);
+    overwrite_ = Overwrite::kIfChanged;
+  }
+
   void prepare(Target& target) {
     RestoreParameters parameters{.snapshot = scene_.info};
     parameters.places.top = kRoot;
@@ -51,7 +89,10 @@ class PowerCutScene {
   std::function<void(const std::string& stage)> before_stage = [](const std::string&) {};
 
  private:
-  std::unique_ptr<Target> open() { return openSimfsTarget({"simfs://mds0:1"}, std::nullopt, cluster_); }
+  std::unique_ptr<Target> open() {
+    std::unique_ptr<Target> target = openSimfsTarget({"simfs://mds0:1"}, std::nullopt, cluster_);
+    return overwrite_ == Overwrite::kNever ? std::move(target) : std::make_unique<WithOneClock>(std::move(target));
+  }
 
   void attempt() {
     Repository& repository = scene_.site.repository;
@@ -59,9 +100,14 @@ class PowerCutScene {
     SegmentCache cache(*scratch, repository.sealer());
     Services services{randomName(), repository.sealer(), cache};
     RestoreSelection selection(repository.sealer(), *scratch, services.run);
-    RestoreParameters parameters{.snapshot = scene_.info};
+    RestoreParameters parameters{.snapshot = scene_.info, .overwrite = overwrite_};
     parameters.places.top = kRoot;
     const std::shared_ptr<Target> target = open();
+    if (overwrite_ != Overwrite::kNever) {
+      sleepFor(2s);
+      parameters.record = recordInTarget(*target, parameters).value_or(parameters.record);
+      parameters.began = parameters.record.since;
+    }
     prepareTarget(repository, *target, parameters);
     removeEarlierStaging(*target, parameters);
     Repeating program(makeRestoreProgram(repository, parameters, services, [&] { return open(); }));
@@ -93,6 +139,7 @@ class PowerCutScene {
 
   simfs::VirtualCluster& cluster_;
   Scene scene_;
+  Overwrite overwrite_ = Overwrite::kNever;
 };
 
 void awaitGrowth(const std::filesystem::path& journal, uint64_t times) {
@@ -124,6 +171,28 @@ TEST_P(TargetPowerCut, AfterAnyChangeLeavesTheRestoreIdentical) {
     });
   }
   EXPECT_GT(stops, 2);
+}
+
+// A note on one server must not be lost while the change that it explains stays on the other.
+TEST_P(TargetPowerCut, OfOneOfTwoMetadataServersLeavesNoStepOfARepairToBeTakenForAUsers) {
+  bool was_cut = true;
+  for (uint64_t step = 0; std::exchange(was_cut, false); ++step) {
+    simfs::VirtualCluster::run({.seed = step, .metadata_servers = 2, .data_servers = 1}, [&](auto& cluster) {
+      PowerCutScene scene(cluster, step);
+      scene.restore();
+      scene.spoil();
+      Group cut;
+      cut.spawn([&] {
+        awaitGrowth(cluster.journal(step % 2), step / 2 + 1);
+        was_cut = true;
+        cluster.cutPower(GetParam());
+      });
+      scene.restore();
+      cut.cancel();
+      SCOPED_TRACE(step);
+      scene.expectEqual();
+    });
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Server, TargetPowerCut, testing::Values(0, 1));

@@ -25,7 +25,7 @@
 
 A wrong turn: for a short while the simulator drew no loss of names for such restores, which only hid the failure. The full draw is back.
 
-**Not shown.** The simulator's target has one metadata server. With several, a note could be lost on one while the change that follows it stays on another, since no sync lies between them. A trial with two servers in one process, two directories that were there, and a cut after each write to either journal did not show that. It did not make sure that note and directory lay on different servers. Nor does the refusal hold through a mount.
+**Not shown** then, but [since](a-note-lost-alone.md). The simulator's target has one metadata server. With several, a note could be lost on one while the change that follows it stays on another, since no sync lies between them. A trial with two servers in one process, two directories that were there, and a cut after each write to either journal did not show that. It did not make sure that note and directory lay on different servers. Nor does the refusal hold through a mount.
 
 **The cost.** One more message for each connection, and one `fdatasync` for each start of a metadata server and each million new objects. After a cut, each walker loses its work since its last report.
 

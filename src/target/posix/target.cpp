@@ -66,6 +66,7 @@ class PosixTarget final : public Target {
     reads_ahead_ = own.local && !own.in_memory;
     holds_writes_back_ = !is_nfs_ && !own.isCeph() && !mounted.durability->syncsEachFile();
     has_many_clocks_ = own.handles == Traits::kSimfs;
+    commits_apart_ = own.handles == Traits::kSimfs || own.handles == Traits::kLustre;
   }
 
   Habits habits() const override {
@@ -76,6 +77,7 @@ class PosixTarget final : public Target {
             .reads_ahead = reads_ahead_,
             .holds_writes_back = holds_writes_back_,
             .has_many_clocks = has_many_clocks_,
+            .commits_apart = commits_apart_,
             .huge_names = mounts_.isLocal() ? SIZE_MAX : kHugeNames};
   }
   void forward(const Handle& veil) override { veil_ = veil.hint + '/'; }
@@ -203,6 +205,7 @@ class PosixTarget final : public Target {
   bool reads_ahead_ = false;
   bool holds_writes_back_ = false;
   bool has_many_clocks_ = false;
+  bool commits_apart_ = false;
   Bytes veil_;  // its path, with a slash
   std::atomic<bool> was_moved_ = false;
   size_t most_shortcuts_ = mostHeldDirectories();
