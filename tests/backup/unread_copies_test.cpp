@@ -158,6 +158,37 @@ TEST_P(UnreadCopies, OutlastAMoveWhileTheyKeepBeingWrittenAndAnotherFileTakesThe
   }
 }
 
+// Meanwhile its name has had the copy and the attributes of the file that it replaced.
+TEST_P(UnreadCopies, OutlastARenameOverASavedFileAndThenARotation) {
+  for (const char* next : {"rotated", "2"}) {
+    afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+      saveAnew();
+      obstruct(file);
+      filesystem.rename({project, "0"}, {project, "1"});
+      night();
+      sleepFor(1h);
+      filesystem.rename({project, "1"}, {project, next});
+      filesystem.make({project, "1"}, FileType::kRegular);
+      for (int nights = 0; nights < 3; ++nights) EXPECT_LE(night(), 3);
+      EXPECT_TRUE(hasCopy()) << next;
+    });
+  }
+}
+
+TEST_P(UnreadCopies, CostFewSnapshotsThoughEachNightAnotherSavedOneIsBusy) {
+  afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+    for (int number = 0; number < 12; ++number) {
+      const ObjectId id = filesystem.at({other, std::to_string(number)});
+      sleepFor(1h);
+      filesystem.write(id);
+      obstruct(id);
+      filesystem.make({other, fmt::format("job-{}", number)}, FileType::kRegular);
+      EXPECT_LE(night(), 2);
+      obstruct(id, false);
+    }
+  });
+}
+
 TEST_P(UnreadCopies, CostOneSnapshotThoughTheyAreReplacedEachDay) {
   afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
     for (int number = 0; number < 8; ++number) {
