@@ -195,6 +195,32 @@ TEST_P(TargetPowerCut, OfOneOfTwoMetadataServersLeavesNoStepOfARepairToBeTakenFo
   }
 }
 
+// Returns the stages that have begun. The server loses power before the one with that number.
+std::vector<std::string> cutBeforeStage(size_t server, size_t step) {
+  std::vector<std::string> stages;
+  simfs::VirtualCluster::run({.metadata_servers = 1, .data_servers = 1}, [&](auto& cluster) {
+    PowerCutScene scene(cluster, 1);
+    scene.before_stage = [&](const std::string& stage) {
+      if (stages.size() == step) cluster.cutPower(server);
+      stages.push_back(stage);
+    };
+    scene.restore();
+    for (const size_t each : {0, 1}) cluster.cutPower(each);
+    scene.expectEqual();
+  });
+  return stages;
+}
+
+TEST_P(TargetPowerCut, BeforeEachStageLeavesTheRestoreIdentical) {
+  const std::vector<std::string> usual = cutBeforeStage(GetParam(), SIZE_MAX);
+  EXPECT_THAT(usual, testing::IsSupersetOf({"directories", "files", "publishing", "clearing"}));
+  for (size_t step = 0; step < usual.size(); ++step) {
+    SCOPED_TRACE(usual[step]);
+    const std::vector<std::string> stages = cutBeforeStage(GetParam(), step);
+    EXPECT_TRUE(step < stages.size() && stages[step] == usual[step]) << "no cut has come before it";
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Server, TargetPowerCut, testing::Values(0, 1));
 
 // The mode would open the directory to its group, since the ACL that was set before it is lost.

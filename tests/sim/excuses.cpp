@@ -58,7 +58,10 @@ void Excuses::check(const SnapshotInfo& info, const SnapshotRows& rows, const st
   rescan_lacked_log_ =
       (filesystem_.metadata_server_down && info.proof == Proof::kRelisting) || (rescan_lacked_log_ && info.newest_time);
   const bool was_in_doubt = std::exchange(is_in_doubt_, !doubts.empty());
-  if (info.verdict != Verdict::kIncomplete) busy_in_doubt_.clear();
+  // Such a file stays a blind place until a night that is not cut short no longer lists it, for whatever reason.
+  std::erase_if(busy_in_doubt_, [&](ObjectId id) {
+    return info.verdict != Verdict::kIncomplete && std::ranges::count(rows.notes, id, &Note::id) == 0;
+  });
   for (Note note : rows.notes) {
     const Lack lack = lackOf(note);
     // While a doubt is open, a busy file without contents may be one that was dropped out of sight.

@@ -29,7 +29,7 @@ class Excuses {
   std::map<ObjectId, uint64_t> silenced_;  // what an outage has hidden, and in which night
   uint64_t rescan_began_ = 0;              // tonight, unless this night goes on with a rescan
   std::set<ObjectId> once_silenced_;       // since the last complete night
-  std::set<ObjectId> busy_in_doubt_;       // tonight, or since a night that this one goes on with
+  std::set<ObjectId> busy_in_doubt_;       // on some night, and not read since
   bool rescan_lacked_log_ = false;         // on any of its nights
   bool is_in_doubt_ = false;               // the last snapshot
   std::set<Place> silent_names_;           // that have led to the server that is down tonight

@@ -97,6 +97,33 @@ def test_no_command_completes_an_upload_with_a_part_that_came_late_or_twice(owne
 
 
 @hurried
+@pytest.mark.parametrize("fault", ["lose", "late"])
+@pytest.mark.parametrize("numbers", [(1, 1), (2, 2), (3, 2), (4, 1)], ids=str)
+def test_each_part_of_a_bundle_may_come_twice_or_late(owned, minio, proxy, tmp_path, fault, numbers):
+    """The numbers are those of a part of the backup, which has four, and of the copy, which has at least two."""
+    env = {**minio.env, "SHEAF_S3_LISTING_LAG": "0"}
+    origin, copy = (owned(Sheaf, f"{through(proxy)}/{name}", env) for name in ("origin", "copy"))
+    origin.init(tmp_path / "ledger")
+    copy.init(tmp_path / "ledger-of-copy")
+    sent = collections.Counter()
+
+    def draw(path):
+        if not (number := re.search(r"/packs/.*partNumber=(\d+)", path)):
+            return None
+        place = path.split("/")[2], int(number[1])
+        sent[place] += 1
+        return fault if place in zip(("origin", "copy"), numbers) and sent[place] == 1 else None
+
+    parts = Parts(proxy, draw)
+    fill(tree := tmp_path / "tree", 0)
+    assert origin.backup(tree, *ONE_BUNDLE)["verdict"] == "complete"
+    origin("copy", "--to", copy.location, *SMALL)
+    assert_whole(copy, tree)
+    assert parts.struck == {"origin": 1, "copy": 1}
+    parts.check()
+
+
+@hurried
 def test_a_part_that_the_store_itself_refuses_costs_no_upload(saved, proxy, tmp_path):
     fill(tmp_path / "tree", 0)
     faults = iter(REFUSED)
