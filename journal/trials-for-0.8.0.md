@@ -24,7 +24,6 @@ Trials of 0.7.0 had shown 32 bugs by cause. These are the further ones: from tri
 
 ## Not traced
 
-- A wholly frozen FUSE source gave no snapshot with a deadline of 100 s, also before these fixes.
 - By reading: a further backup that starts late gives its list command only half of what is left. With under an eighth of the night left there is none, and no word of that. A busy file that is made anew each day loses its count on a pending night.
 - Of the checks that failed on 0.7.0, only the false gap is traced. Left are one seed of the background tasks with a lost ledger, the guest's count, the judge's excuses, a vault that refused every pull, and one failure with a hung source.
 

@@ -79,6 +79,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A command finished yesterday's run, and saved nothing of the day](short-nights/a-command-that-only-finished-anothers-run.md)
 - [Second backups and list commands: faults that their fixes brought](short-nights/faults-of-second-backups.md)
 - [One source's backlog starved the next](short-nights/a-backlog-starved-the-next-source.md)
+- [A mount that was down at the end of a night cost its snapshot](short-nights/a-mount-that-was-down-at-the-end.md)
 - [A lookup that was cut short became an error](short-nights/a-cut-lookup-became-an-error.md)
 - [A cut rescan dropped an untouched name](short-nights/a-cut-rescan-drops-a-name.md)
 - [A listing that was longer than a night never ended](short-nights/a-listing-longer-than-a-night.md)

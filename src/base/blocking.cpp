@@ -44,6 +44,9 @@ struct BlockingCall {
   std::atomic<Instant> silent_since = began;
   std::atomic<pid_t> performer = 0;  // 0 before it has begun, and after its end
   std::atomic<bool> is_left = false;
+  std::atomic<Instant> expected_by = began;
+
+  Instant silenceBegins() const { return std::max(silent_since.load(), expected_by.load()); }
 };
 
 namespace {
@@ -82,6 +85,10 @@ void noteAnswer() {
   }
 }
 
+void expectAnswerWithin(Duration time) {
+  if (performed != nullptr) performed->expected_by = now() + time;
+}
+
 void BlockingCalls::perform(BlockingCalls* watcher, Driver& driver, const std::function<void()>& body) {
   BlockingCall call{.is_watched = watcher != nullptr, .is_left = watcher != nullptr && watcher->is_left_};
   own_calls.left_behind += call.is_left ? 1 : 0;
@@ -110,7 +117,7 @@ void BlockingCalls::perform(BlockingCalls* watcher, Driver& driver, const std::f
 Duration BlockingCalls::present() const {
   Duration longest{};
   for (const BlockingCall* call : out_) {
-    if (!onlyLacksACore(*call)) longest = std::max(longest, now() - call->silent_since.load());
+    if (!onlyLacksACore(*call)) longest = std::max(longest, now() - call->silenceBegins());
   }
   return longest;
 }
@@ -135,7 +142,7 @@ Duration takeSlowestAnswer() {
 Duration longestBlockingCall() {
   Duration longest{};
   for (const BlockingCall* call : own_calls.out) {
-    if (!call->is_left) longest = std::max(longest, now() - call->silent_since.load());
+    if (!call->is_left) longest = std::max(longest, now() - call->silenceBegins());
   }
   return longest;
 }
@@ -143,7 +150,7 @@ Duration longestBlockingCall() {
 bool isLongCallAnswered() {
   const Instant lately = now() - kLongCall;
   return std::ranges::any_of(own_calls.out, [&](const BlockingCall* call) {
-    return !call->is_left && call->began < lately && call->silent_since.load() > lately;
+    return !call->is_left && call->began < lately && call->silenceBegins() > lately;
   });
 }
 

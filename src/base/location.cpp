@@ -87,8 +87,8 @@ Location parseLocation(std::string_view text, std::string_view role, std::initia
   return *location;
 }
 
-std::optional<Lookup> lookUp(const Location& location) {
-  return answerWithin(kLongestLookup, [location] {
+std::optional<Lookup> lookUp(const Location& location, Duration patience) {
+  return answerWithin(patience, [location] {
     // Not access(2), which ignores a plain user's capabilities.
     struct statx status;
     const int error =

@@ -39,6 +39,6 @@ struct Lookup {
 };
 constexpr Duration kLongestLookup = 20s;
 // Of a path. Nothing if a mount on the way hangs. The thread that asked is then left behind.
-std::optional<Lookup> lookUp(const Location& location);
+std::optional<Lookup> lookUp(const Location& location, Duration patience = kLongestLookup);
 
 }  // namespace sheaf

@@ -88,6 +88,15 @@ bool Listing::readSome(size_t wanted, DirectoryPage& page) {
   return size > 0 && !(traits_.handles == Traits::kExt4 && position_ == kHashEnd);
 }
 
+void expectWholeListing(const Status& directory, const Traits& traits) {
+  // About 2,000 names, from a disk that has none of them in its cache.
+  constexpr uint64_t kBytesInASecond = 64 * kKiB;
+  constexpr uint64_t kMostSeconds = 3600;
+  if (traits.times.miss_names)
+    expectAnswerWithin(static_cast<int64_t>(std::min<uint64_t>(directory.stx_size / kBytesInASecond, kMostSeconds)) *
+                       1s);
+}
+
 void listAll(const Node& directory, const std::function<bool(DirectoryEntry&)>& take) {
   const Node own = checked(openQuietly(O_RDONLY | O_DIRECTORY, [&](int flags) { return directory.open(".", flags); }));
   Listing listing(own, {}, traitsOf(""));

@@ -27,6 +27,9 @@ class Listing {
   uint64_t position_ = 0;
 };
 
+// Before a listing's first page. A union reads all of a directory before it gives any of it.
+void expectWholeListing(const Status& directory, const Traits& traits);
+
 // Lists a directory on a descriptor of its own, until `take` returns false.
 void listAll(const Node& directory, const std::function<bool(DirectoryEntry&)>& take);
 bool isEmpty(const Node& directory);

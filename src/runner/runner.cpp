@@ -1,5 +1,6 @@
 #include "runner/runner.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include "base/location.h"
@@ -46,6 +47,16 @@ void takeCounts(RunSurvey& seen, const Notice& notice) {
   for (const auto& [name, amount] : before) seen.counters[name] = std::max(amount, seen.counters[name]);
 }
 
+// Whether the path gives errors or no answer for that long. A thread that asks may be left behind.
+bool staysDown(const std::string& path, Duration patience) {
+  for (const Instant end = now() + patience; now() < end; sleepFor(kDeadlineRenewal)) {
+    std::optional<Lookup> answer;
+    offload([&, left = end - now()] { answer = lookUp(parseLocation(path), left); });
+    if (answer && answer->error == 0) return false;
+  }
+  return true;
+}
+
 // As after a user or a cleaner has emptied the cache.
 bool hasLostScratch(Workspace& workspace, const Run& run) {
   if (!workspace.is_scratch) return false;
@@ -73,6 +84,7 @@ struct Runner::State {
   void setDeadline(const Run& run, bool closes_at_once);
   void upholdDeadline(const Run& run, const Estimator& estimator);
   void keepOutlook(const Run& run, Estimator& estimator);
+  void awaitLossOfSource(const RunSurvey& seen) const;
 
   Caller& caller;
   RunnerOptions options;
@@ -81,6 +93,8 @@ struct Runner::State {
   std::optional<Deadline::Window> window;  // of the run that it drives
   std::string run_of_window;
   bool met_earlier_deadline = false;
+  std::string mounted_source;  // during drive()
+  bool lost_source = false;
   ScratchTables scratch{isDirectory(options.scratch) ? options.scratch : "", hostName()};
 };
 
@@ -128,15 +142,37 @@ JobMessage Runner::State::runJobs(const Run& run, Role role, std::string& stoppe
   if (role == Role::kDrives && (window || run.kind == kBackupKind))
     helpers.spawn([&] { upholdDeadline(run, estimator); });
   if (!options.stop_at.empty()) {
-    helpers.spawn([&, wait = timeUntil(options.stop_at)] {
+    helpers.spawn([&, wait = timeUntil(options.stop_at) + (lost_source ? kOvertime : 0s)] {
       sleepFor(wait);
       stopped = kOutOfTime;
       caller.stop_requested = true;
       jobs.stop(role == Role::kDrives);
     });
   }
+  if (!mounted_source.empty() && window && window->winds_down) {
+    helpers.spawn([&] {
+      awaitLossOfSource(seen);
+      if (stopped != kStoppedByDriver) return;
+      stopped = kOutOfTime;
+      lost_source = true;
+      jobs.stop(true);
+    });
+  }
   if (role == Role::kDrives) helpers.spawn([&] { keepOutlook(run, estimator); });
   return jobs.run();
+}
+
+// Returns once the run is to wind down at once, and for the night's patience neither the source nor any machine has
+// stirred.
+void Runner::State::awaitLossOfSource(const RunSurvey& seen) const {
+  const Duration patience = static_cast<int64_t>(options.patience_ms) * 1ms;
+  const Deadline deadline{window};
+  while (deadline.windDown(later(wallClock(), patience), counter(seen.counters, "files")) != WindDown::kAtOnce)
+    sleepFor(kDeadlineRenewal);
+  for (;; sleepFor(kDeadlineRenewal)) {
+    const Counters before = seen.counters;
+    if (staysDown(mounted_source, patience) && seen.counters == before) return;
+  }
 }
 
 // An earlier command's deadline binds no later one.
@@ -298,13 +334,17 @@ bool Runner::abandon(const Run& run) {
 
 Workspace& Runner::workspace() { return state_->site.workspace(); }
 
-RunReport Runner::drive(const Run& run) {
+RunReport Runner::drive(const Run& run, const std::string& mounted_source) {
+  state_->mounted_source = mounted_source;
+  state_->lost_source = false;
+  const absl::Cleanup driven = [&] { state_->mounted_source.clear(); };
   for (bool had_met_one = false;; had_met_one = true) {
     state_->setDeadline(run, /*closes_at_once=*/false);
     state_->met_earlier_deadline = false;
     RunReport report = state_->work(run, Role::kDrives);
     const bool has_met_one = state_->met_earlier_deadline && run.kind == kBackupKind;
     report.met_earlier_deadline = had_met_one || has_met_one;
+    report.lost_source = state_->lost_source && report.failure == kOutOfTime && report.run.live();
     // That stops all jobs, but ends only the other command's night.
     if (!has_met_one || report.failure != kStoppedByDriver || !report.run.live()) return report;
   }

@@ -31,6 +31,7 @@ struct RunReport {
   bool lacks_room = false;            // that is why it did not
   bool met_fault = false;             // likewise, of any kind, and no request to stop
   bool met_earlier_deadline = false;  // of another command that drove the same backup
+  bool lost_source = false;           // it was stopped for that as it was to wind down: see Runner::drive()
 };
 
 // Holds a workspace, and drives runs in it.
@@ -45,8 +46,10 @@ class Runner {
   // Starts jobs on this machine, shows progress, and returns when the run has ended, a job has met
   // a lasting error, or the user has interrupted. A scratch workspace whose run has ended is
   // emptied with the Runner, so the run's tables can be read until then.
-  RunReport drive(const Run& run);
-  // The same, but the program is told to wind down at once.
+  // No walker starts while the mount of its source is down, so none can wind down. With `mounted_source`, a path, a
+  // backup that stands still for that by then is stopped.
+  RunReport drive(const Run& run, const std::string& mounted_source = {});
+  // The same, but the program is told to wind down at once. After `lost_source` it may take kOvertime longer.
   RunReport close(const Run& run);
   // Whether this process could take the run up with the parameters that it has.
   bool couldResume(const Run& run);

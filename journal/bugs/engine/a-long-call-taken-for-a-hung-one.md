@@ -29,4 +29,6 @@
 
 **A night that outlasted its wait.** With a dead data server behind a soft mount, one walker took 97 s where the wait is 40 s. A call that had been left behind failed in the end, and its fiber tried again. That new call counted as a busy thread. So 224 such calls took all threads, the question to the root got none, and nothing could be given up. All later calls of such a fiber are now left behind too. Test: `BlockingCalls.AllLaterCallsOfAFiberThatIsLeftBehindAreLeftToo`.
 
+**A union's first page.** A tester's sound mergerfs had a directory of 200,000 names that was "Host is down" night after night. The guess was that the hash of its names is one long call, but each of its pages counts as an answer. It is the first page that takes long, 2.6 s against a patience of 3 s, since mergerfs reads all branches before it gives any name. The hash makes that three listings. On a union that request now gets a second more for each 64 KiB of the directory's size. That is the size on the first branch that has it, so a directory that is huge only on another still fails. Test: `test_a_union_may_take_longer_than_the_nights_patience_to_begin_a_huge_listing`.
+
 **The step grew too soon.** The sound link of 10 MB/s was still called down in 5 of 47 runs, one of those with release 0.6.0. Answers that the kernel has read ahead come at once, so five of them can take the step to 4 MiB before any queue has shown, and 32 such reads then wait 13 s. The step now doubles at most once in the 500 ms that a late answer needs. After that, none of 36 runs failed; with eight walkers it was 0 of 16 against 3 of 16. The cause is inferred from that, and no test shows it every time. A quick mount now takes 2.5 s to reach its longest step.

@@ -38,6 +38,7 @@
 //   behind=N        what has the xattr user.behind shows times that are so many seconds earlier
 //   seek-us=N       each seek takes so many microseconds
 //   read-us=N       so does each 4 KiB that is read, one read after another
+//   huge            a directory whose name starts with "odd" shows 64 MiB, and takes 7 s to give its first name
 //   from=SERVER:    it is mounted from there
 
 #define FUSE_USE_VERSION 31
@@ -133,6 +134,7 @@ int getStatus(const char* path, struct stat* status, fuse_file_info* /*file*/) {
   if (isShut(below(std::filesystem::path(path).parent_path().c_str()))) return -EACCES;
   if (::fstatat(AT_FDCWD, below(path).c_str(), status, AT_SYMLINK_NOFOLLOW) != 0) return -errno;
   if (isOdd(path, "outage") && isDown()) return -ENOENT;
+  if (isOdd(path, "huge")) status->st_size = 64 << 20;
   if (quirks.contains("union") && S_ISDIR(status->st_mode)) status->st_ctim = status->st_mtim = {1'000'000'000, 1};
   if (quirks.contains("top-is-1") && path[1] == '\0') status->st_ino = 1;
   static std::atomic<int> evasions;
@@ -174,6 +176,7 @@ int list(const char* path, void* out, fuse_fill_dir_t add, off_t /*offset*/, fus
          fuse_readdir_flags /*flags*/) {
   if (isShut(below(path))) return 0;
   if (isOdd(path, "unread")) return -ENOENT;
+  if (isOdd(path, "huge")) std::this_thread::sleep_for(std::chrono::seconds(7));
   static std::mutex mutex;
   static std::map<std::string, std::pair<Clock::time_point, std::vector<std::string>>> listings;
   const std::lock_guard lock(mutex);

@@ -63,6 +63,24 @@ def test_a_machine_works_again_once_its_mount_answers(repo, owned, hanging):
     assert backup.wait().summary["files"] == 2000
 
 
+@pytest.mark.parametrize("dies", [False, True])
+def test_a_night_whose_whole_source_is_down_at_its_end_publishes_what_it_has_saved(repo, hanging, dies):
+    for directory in range(100):
+        fill(hanging.shown / str(directory), 1)
+    backup = repo.start("backup", hanging.path, *ONE, "--stop-at", "12s", "--max-ops", 10)
+    backup.wait_for("checkpoint")
+    hanging.daemon.kill() if dies else hanging.hang()
+    # As in a longer night, in which each is sooner or later taken for stuck.
+    for walker in backup.pids("walker"):
+        os.kill(walker, signal.SIGKILL)
+    summary = backup.wait(4).summary
+    assert [(each["id"], each["verdict"]) for each in repo.json("snapshots")] == [(summary["snapshot"], "incomplete")]
+    hanging.stop()
+    hanging.mount()
+    summary = repo.backup(hanging.path, *ONE, "--max-ops", 0)
+    assert (summary["verdict"], summary["files"]) == ("complete", 100)
+
+
 def configure(tmp_path, first):
     fill(tmp_path / "home", 3)
     sources = "".join(f'[[source]]\nname = "{name}"\npath = "{path}"\n'

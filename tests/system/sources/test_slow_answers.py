@@ -41,6 +41,14 @@ def test_reads_that_queue_on_a_slow_link_are_waited_for(repo, owned):
     assert saved(repo, "large") == data
 
 
+@hurried
+def test_a_union_may_take_longer_than_the_nights_patience_to_begin_a_huge_listing(repo, owned):
+    mock = owned(Quirky, "union", "huge", "old-files")
+    write(mock.shown / "odd/file")
+    night = repo.backup(mock.path, *NIGHT, "--walkers", 1)
+    assert (night["verdict"], night["files"]) == ("complete", 1)
+
+
 def test_a_stretch_of_many_extents_costs_one_seek_for_its_end(repo, owned, tmp_path):
     disk = owned(Local, "btrfs").path
     image = write(disk / "image")
