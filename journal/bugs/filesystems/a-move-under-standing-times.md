@@ -8,7 +8,7 @@
 **Fix.** Where [a change need not have moved them](../../what-times-prove.md), the source adds a hash of the names to a directory's
 stamp. Whether a stamp is young goes by the start of the walk, so that it gets a hash either every time or never.
 
-**Large directories.** At first one of over 100,000 names was judged by its times, since the hash is taken in one call, which a deadline cannot cut short. That lost files, so the limit is gone. Such a directory is listed at least three times in a rescan, as a small one is, and a night can overrun by one listing. Where clients stamp, that is only within a day of its last change.
+**Large directories.** At first one of over 100,000 names was judged by its times, since the hash is taken in one call, which a deadline cannot cut short. That lost files, so the limit is gone. Such a directory is listed at least three times in a rescan, as a small one is, and its parent waits for the first. If that outlasts the night, the first night of a rescan saves little; the later ones take no hashes. Where clients stamp, that is only within a day of its last change.
 
 **Long rescans.** They keep no hashes, and prove a directory by a stamp from before their beginning. On a real CephFS a client with a slow clock moved a directory between two nights, and the `complete` snapshot had one file of two. So a directory whose stamp was under a day old at that beginning now leaves the rescan unproved, as any of a union does. That also holds for its first night, whose passes may be cut. A rescan that begins a day later is proved again. The first test of this passed without the fix: a new tree's stamps are in doubt anyway, until an earlier snapshot has them.
 

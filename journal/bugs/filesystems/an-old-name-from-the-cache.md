@@ -27,4 +27,8 @@ replaced as stuck, so the status is asked every 2 s.
 **Cost.** Two more requests for such a lookup, and a listing if a name has moved. With a long cache, a directory is listed three times, a
 rescan of several nights stays unproved, and a removal just after the client has seen the directory can wait for the cache.
 
-**Tests:** `test_a_file_that_another_client_has_renamed_has_only_its_new_name`, and the two after it.
+**A fault of the fix.** A tester's dispersed volume refuses `glusterfs.pathinfo` with `ENOMEM`. That passed for this machine's trouble, so a
+plain rename made the night `partial` with "Host is down". Any error now means that the bricks do not tell. There, each directory in which
+a name is looked up is listed once more.
+
+**Tests:** `test_a_file_that_another_client_has_renamed_has_only_its_new_name`, and the three after it.

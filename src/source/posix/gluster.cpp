@@ -1,7 +1,9 @@
 #include "source/posix/gluster.h"
 
 #include <absl/strings/str_split.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -32,10 +34,11 @@ Bytes readFromGraph(const Mount& mount, const std::function<Bytes(const Node&)>&
   return text;
 }
 
-// Empty if there is none, or it is refused.
+// Empty after any error. A dispersed volume refuses one with ENOMEM, which is no trouble of this machine's.
 Bytes virtualXattr(const Node& node, const Bytes& name) {
-  Bytes value;
-  std::ignore = Dispatcher::guarded([&] { value = node.xattr(name.c_str()).value_or(""); });
+  Bytes value(XATTR_SIZE_MAX, '\0');
+  if (::getxattr(node.procPath().c_str(), name.c_str(), value.data(), value.size()) < 0) return {};
+  noteAnswer();
   return value.substr(0, value.find('\0'));
 }
 

@@ -5,6 +5,7 @@
 //   empty, page     every file shows the size 0, or 4096
 //   no-xattrs       listing a file's xattrs is refused
 //   xattrs          it could have xattrs, and has none
+//   no-pathinfo     asking for an xattr of GlusterFS fails with ENOMEM, as on a dispersed volume
 //   whole-seconds   times have no fraction
 //   slow-clock      times are whole seconds, of a clock that is an hour behind
 //   old-pages       times never move, and the kernel keeps a file's pages between opens
@@ -261,6 +262,11 @@ int main(int count, char** words) {
     return quirks.contains("no-xattrs") && path[1] != '\0' ? -EACCES : 0;
   };
   if (quirks.contains("xattrs")) operations.getxattr = [](const char*, const char*, char*, size_t) { return -ENODATA; };
+  if (quirks.contains("no-pathinfo")) {
+    operations.getxattr = [](const char*, const char* name, char*, size_t) {
+      return std::string_view(name).starts_with("glusterfs.") ? -ENOMEM : -ENODATA;
+    };
+  }
   operations.statfs = [](const char* path, struct statvfs* about) {
     *about = {.f_bsize = 512, .f_frsize = 512, .f_namemax = 255};
     if (quirks.contains("shrinks")) about->f_blocks = isDown() ? 2000 : 3000;

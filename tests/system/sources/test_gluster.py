@@ -7,7 +7,7 @@ import pytest
 
 from conftest import require
 from mounts import Bound, needs_root, unmount
-from odd_sources import FEW, fill, held_at, listed, saved
+from odd_sources import FEW, Quirky, fill, held_at, listed, saved
 from pools import Gluster, under_clock
 from programs import run, wait_until
 from trees import MIB, write
@@ -146,6 +146,15 @@ def test_a_directory_that_moves_during_the_walk_is_found_though_the_cache_hides_
     summary = backup.wait().lines("summary")[0]
     assert (summary["verdict"], summary["files"]) == ("complete", 4)
     assert saved(repo, "moved/f0") == b"run 0"
+
+
+def test_a_volume_that_does_not_tell_its_bricks_paths_is_listed_instead(repo, owned):
+    mock = owned(Quirky, "stable-ids", "old-files", "old-names", "no-pathinfo")
+    fill(mock.shown)
+    repo.backup(mock.path, *FEW)
+    (mock.shown / "f0").rename(mock.shown / "thesis")
+    assert repo.backup(mock.path, *FEW, "--stop-at", "60s")["verdict"] == "complete"
+    assert set(repo.paths()) == {b"f1", b"f2", b"thesis"}
 
 
 def test_changed_acls_are_saved_though_they_move_no_time(repo, start, tmp_path):

@@ -63,11 +63,14 @@ def test_a_machine_works_again_once_its_mount_answers(repo, owned, hanging):
     assert backup.wait().summary["files"] == 2000
 
 
-@pytest.mark.parametrize("dies", [False, True])
-def test_a_night_whose_whole_source_is_down_at_its_end_publishes_what_it_has_saved(repo, hanging, dies):
+@pytest.mark.parametrize("dies, is_view", [
+    (False, False), (True, False), pytest.param(True, True, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="open bug: a run with a view or a change log stays open"))])
+def test_a_night_whose_whole_source_is_down_at_its_end_publishes_what_it_has_saved(repo, hanging, dies, is_view):
     for directory in range(100):
         fill(hanging.shown / str(directory), 1)
-    backup = repo.start("backup", hanging.path, *ONE, "--stop-at", "12s", "--max-ops", 10)
+    source = (hanging.shown, "--make-view", f"echo {hanging.path}") if is_view else (hanging.path,)
+    backup = repo.start("backup", *source, *ONE, "--stop-at", "12s", "--max-ops", 10)
     backup.wait_for("checkpoint")
     hanging.daemon.kill() if dies else hanging.hang()
     # As in a longer night, in which each is sooner or later taken for stuck.
@@ -77,7 +80,7 @@ def test_a_night_whose_whole_source_is_down_at_its_end_publishes_what_it_has_sav
     assert [(each["id"], each["verdict"]) for each in repo.json("snapshots")] == [(summary["snapshot"], "incomplete")]
     hanging.stop()
     hanging.mount()
-    summary = repo.backup(hanging.path, *ONE, "--max-ops", 0)
+    summary = repo.backup(*source, *ONE, "--max-ops", 0)
     assert (summary["verdict"], summary["files"]) == ("complete", 100)
 
 
