@@ -51,6 +51,8 @@ On f17cc196 and a crowded machine:
 | `erase` exited with 1, since "the ledger cannot show that no backup is open". It erased nothing. | [A name without its record](bugs/erasing/a-name-without-its-record.md) |
 | A backup that started in an outage gave up after 12 s with exit code 4, as it published. | [It had published an earlier run](bugs/engine/an-outage-after-an-earlier-run.md) |
 
+Further storms on S3 held after those mends. In that of seed 9302 a planted fault passed, since its plant had not taken the excuses out of what the vault had listed.
+
 Two tests failed once each in eight shaken runs. One showed [a restore that never ended](bugs/restores/mounted-anew-between-stages.md). A tester of the new code found [a false success](bugs/stores/a-rotten-segment-got-a-rotten-twin.md), and a cache whose frozen disk held a backup for ever. All are mended.
 
 All tests of stores and runs were shaken twice. Two of `test_completions.py` failed, in 7 of 24 further runs, and in 10 of 24 on aed4900d. They allowed no abort of any upload, but a job that lags gives up its own. In all 17 failures no command had aborted another's. Leaving checkpoints out was not enough, so they now ask for the very upload that is to be spared.

@@ -307,6 +307,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Restores
 
+- [A restore to NFS renamed each file once more, and read it back](restores/nfs-read-every-file-back.md)
 - [A power cut took a restore's note, and left the change that it explained](restores/a-note-lost-alone.md)
 - [A new attempt read a clock slowly, and replaced the first edits](restores/a-slow-reading-dated-edits-back.md)
 - [After an erasure, a restore in order filled its directories in sight](restores/an-erasure-lifted-the-veil.md)

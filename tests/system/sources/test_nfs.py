@@ -173,7 +173,7 @@ def test_requests_for_each_file(repo, server, tmp_path, version, full):
         assert made.total() < most * files, made
 
 
-@pytest.mark.parametrize("version, most", [("3", 6.5), ("4.2", 10)])
+@pytest.mark.parametrize("version, most", [("3", 11), ("4.2", 14.5)])
 def test_requests_for_each_restored_file(repo, server, tmp_path, version, most):
     files = 2000
     (tmp_path / "tree").mkdir()
@@ -184,7 +184,7 @@ def test_requests_for_each_restored_file(repo, server, tmp_path, version, most):
         made = requests(mount)
     assert_identical(tmp_path / "tree", server / "copy")
     print(version, made.total() / files, made)
-    assert made.total() < most * files, made
+    assert made.total() < most * files and made["READ"] == 0 and made["RENAME"] < files / 10, made
 
 
 @pytest.mark.parametrize("version", ["3", "4.2"])
