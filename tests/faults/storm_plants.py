@@ -54,7 +54,7 @@ def drop_a_file_that_has_moved_without_a_record(checker: "Checker") -> None:
     changes.append({**changes[0], "change": "move", "name": "other", "began": start_of(checker.only) - 1e-3,
                     "ended": float("inf")})
     checker.unlogged.append(changes[-1])
-    for asked in checker.requests("skipped"):
+    for asked in checker.requests("skipped") + checker.requests("skipped", "vault"):
         asked["lines"] = [line for line in asked["lines"] if not lies_in(file.path, line.get("path") or "-")]
 
 
