@@ -4,6 +4,7 @@
 
 #include "backup/night.h"
 #include "target/nfs4_acl.h"
+#include "upkeep/forget/forget.h"
 
 namespace sheaf {
 namespace {
@@ -115,6 +116,7 @@ class Regrouping {
   Regrouping(MemorySite& site, int files) : site_(site), filesystem_(site.filesystem) {
     filesystem_.chmod(homes_.paper, 02770);
     const ObjectId drafts = makeFiles(filesystem_, {homes_.paper, "drafts"}, files);
+    for (int i = 1; i < files; i += 10) filesystem_.write(filesystem_.at({drafts, std::to_string(i)}), /*resize=*/true);
     sleepFor(1h);
     before_ = SnapshotRows(site.repository, backUp(site).info).contents;
     filesystem_.remove({homes_.paper, "salaries"});
@@ -145,11 +147,11 @@ class Regrouping {
       // No night can allow for new rights that none has read.
       shown += (is_new ? !is_there : is_listed && !was_there) ? 1 : 0;
     }
-    // Each name keeps its last copy, or else a doubt keeps the snapshot that has it.
-    const bool has_all = rows.contents.size() + 1 >= before_.size();
-    if (has_all) last_whole_ = info.id;
-    EXPECT_TRUE(has_all || (is_new && std::ranges::count(site_.repository.load(info).facts.doubts, last_whole_,
-                                                         &Doubt::snapshot) > 0));
+    EXPECT_THAT(site_.repository.load(info).facts.rescan_reason, testing::Not(testing::HasSubstr("audit")));
+    // Each name keeps its last copy, in this snapshot or in one that stays.
+    EXPECT_TRUE(is_new || hasAllCopies(info));
+    forget(site_.repository, {.policy = {{1}}});
+    EXPECT_TRUE(std::ranges::any_of(site_.repository.snapshots(), std::bind_front(&Regrouping::hasAllCopies, this)));
     return info.verdict;
   }
 
@@ -157,11 +159,14 @@ class Regrouping {
   int listed = 0;
 
  private:
+  bool hasAllCopies(const SnapshotInfo& info) const {
+    return SnapshotRows(site_.repository, info).contents.size() + 1 >= before_.size();
+  }
+
   MemorySite& site_;
   MemoryFilesystem& filesystem_;
   const Homes homes_{filesystem_};
   std::map<ObjectId, Contents> before_;
-  std::string last_whole_;
   std::optional<Oracle> oracle_;
 };
 

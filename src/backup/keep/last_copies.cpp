@@ -88,11 +88,7 @@ void giveLastCopy(Walk& walk, Predecessors& predecessors, ObjectId id, Step& ste
     if (!copy || !isSameCopy(*copy, *file.copy)) splitOff(walk, predecessors, id, former, file, step);
   }
   if (!copy || (has_one && own->first == id)) return;
-  if (has_one && unread->data == ObjectRecord::kChunked) {
-    const KeyRange chunks{chunkKey(id, unread->attempt, 0), chunkKey(id, unread->attempt, UINT64_MAX)};
-    for (Cursor rows = walk.catalog.objects.scan(chunks); rows.row(); rows.next())
-      step.erase(kObjectsTable, rows.row()->key);
-  }
+  if (has_one) eraseChunks(walk, id, *unread, step);
   copy->old = true;
   copy->attributes.links = unread->attributes.links;
   copy->unfinished = unread->unfinished;

@@ -1,7 +1,6 @@
 #include "backup/night/older_rights.h"
 
 #include "backup/night/wind_down.h"
-#include "backup/run/orphans.h"
 #include "backup/run/way_rights.h"
 #include "backup/walk/predecessors.h"
 #include "backup/walk/scans.h"
@@ -237,7 +236,8 @@ void withdrawCopies(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectRecord unread{
         .attributes = record->attributes, .data = ObjectRecord::kMissing, .unfinished = record->unfinished};
     step.put(kObjectsTable, recordKey(pending[i]), encodeRecord(unread));
-    if (record->data == ObjectRecord::kChunked) dropUnusedChunks(step, pending[i]);
+    // To leave that to a repair would call for the next, since each gives the file its last copy again.
+    eraseChunks(walk, pending[i], *record, step);
     step.count(kWithdrawnCounter);
   });
 }

@@ -90,7 +90,7 @@ BackupRows keepingOlderRights() {
      .consults = {kDamagedTable}, .writes = {kCatalog, kNotesTable, kOrphanTable, kRevisitTable},
      .plan = planWithholding, .jumps = {{hasWithheldFiles, "seal/last copies"}}},
     {.id = "seal/older copies", .shown = "seal", .due = mayShowOlderCopies, .reads = {kCatalog, kNotesTable},
-     .writes = {kCatalog, kOrphanTable}, .plan = planWithdrawingCopies},
+     .writes = {kCatalog}, .plan = planWithdrawingCopies},
   };
 }
 // clang-format on

@@ -124,6 +124,13 @@ void Predecessors::keepLastVersion(ObjectId id, const ObjectRecord& record, Step
   leaveOutstandingVisit(step, id, record.attributes.type);
 }
 
+void eraseChunks(Walk& walk, ObjectId id, const ObjectRecord& record, Step& step) {
+  if (record.data != ObjectRecord::kChunked) return;
+  const KeyRange chunks{chunkKey(id, record.attempt, 0), chunkKey(id, record.attempt, UINT64_MAX)};
+  for (Cursor rows = walk.catalog.objects.scan(chunks); rows.row(); rows.next())
+    step.erase(kObjectsTable, rows.row()->key);
+}
+
 void addChunkCopyTasks(TaskKinds& kinds, Walk& walk) { kinds.add(BackupTask::kCopyChunks, walk, copyChunks); }
 
 void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step) {

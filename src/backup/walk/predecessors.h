@@ -43,6 +43,9 @@ class Predecessors {
   std::map<ObjectId, ObjectId> directories_;
 };
 
+// Those of the record's own attempt, within this stage.
+void eraseChunks(Walk& walk, ObjectId id, const ObjectRecord& record, Step& step);
+
 // For a name that goes from `held` to `row`. A stand-in's successor may stay unread with no further try, and only
 // tonight's notes lead to last copies.
 void renewSkip(Walk& walk, const std::optional<NameRow>& held, const NameRow& row, Step& step);
