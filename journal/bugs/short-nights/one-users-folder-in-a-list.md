@@ -10,8 +10,9 @@
 
 **Tests.** `ChangeList.WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth`, `ADeepPathCostsInProportionToItsLength` (14 MB of keys without the fix, for a path of 14 kB), `AHintAboveAPathIsFoundWhateverSortsBetween`, and `AFilesNamesAreNotReadAgainForEachLinkThatItNames`.
 
+**A tree that returned from `~lost`.** With half of 500,000 files, the night read 9.8 GB of tables. We blamed lookups in the order of the tree, but fetching blocks in place of pages left 6.2 GB, and 6.9 GB if the catalog did so too. A trace of the reads showed long runs instead. Each directory's join sought its ids with a cursor that hid deletions, and so read on through all that the dropped tree had left, up to the directory's last id. That cursor now shows deletions, and the stage reads 0.49 GB. Test: `ReturningTree.ReadsInProportionToItsSize`, where four times the tree cost 10.3 times the bytes, and now 2.6 times.
+
 **Still open.**
 
 - That first night is still `incomplete` after 45 s. What else is slow there was not traced.
-- When half of 500,000 files return from `~lost`, the night reads 7.3 GB of tables. Fetching the blocks of `~lost` in place of its pages left 6.2 GB, so that was undone. The lookups must be joined by id.
 - A walker had 821 MiB in the audit of 200 million files.

@@ -31,12 +31,14 @@ void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optio
     const size_t end = std::min(i + kEntriesPerCursor, entries.size());
     while (i < end && !entries[i].guess()) ++i;
     if (i == end) return;
-    Cursor rows =
-        walk.catalog.objects.scan({recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'});
+    // A cursor that hid deletions would read on through all that a dropped tree has left, for each key that it lacks.
+    Cursor rows = walk.catalog.objects.scan(
+        {recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'}, Deletions::kShow);
     for (; i < end && bytes < kTaskSlack; ++i) {
       const Bytes key = recordKey(entries[i].guess());
       rows.seek(key);
-      bytes += stored[i].emplace(rows.row() && rows.row()->key == key ? rows.row()->value : ByteView()).size();
+      const bool found = rows.row() && rows.row()->key == key && !rows.row()->deleted;
+      bytes += stored[i].emplace(found ? rows.row()->value : ByteView()).size();
     }
   });
 }
