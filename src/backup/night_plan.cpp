@@ -65,7 +65,11 @@ uint32_t gapsOfRescan(const NightFacts& facts) {
 
 }  // namespace
 
-bool resumesRescan(const NightFacts& facts) { return mayGoOn(facts) && facts.last.rescan_progress.open; }
+bool resumesRescan(const NightFacts& facts) {
+  if (!mayGoOn(facts) || !facts.last.rescan_progress.open) return false;
+  // With only the root's note left, mending could fill a night that takes no look at the day's changes.
+  return !facts.has_damage || facts.base->pending > 1 || !facts.last.tables.unscanned.empty();
+}
 
 std::variant<NightNeed, NightPlan> chooseNight(const NightFacts& facts) {
   const Handover& last = facts.last;

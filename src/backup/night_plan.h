@@ -24,6 +24,7 @@ struct NightFacts {
   enum Log : uint8_t { kNone, kUnusable, kThisRun, kLasting } log = kNone;
   std::optional<Time> view_made;  // if that is known
   bool steps_back = false;
+  bool has_damage = false;
 
   std::optional<std::string> list_flaw;  // empty if the list can be followed
   std::optional<Logs> logs;

@@ -97,6 +97,14 @@ TEST_F(ChooseNight, AnOpenLookGoesOnWithoutTheLogUnlessTheRulesHaveChanged) {
   EXPECT_FALSE(resumesRescan(facts));
 }
 
+TEST_F(ChooseNight, ALookThatLacksOnlyItsProofGivesWayToANewOneBeforeDamageIsMended) {
+  cutLastLookShort();
+  last.rescan_progress.open = facts.has_damage = true;
+  EXPECT_FALSE(resumesRescan(facts));
+  base->pending = 2;
+  EXPECT_TRUE(resumesRescan(facts));
+}
+
 TEST_F(ChooseNight, ARescanThatWasCutShortGoesOnFromTheLog) {
   cutLastLookShort();
   facts.logs = NightFacts::Logs{true};

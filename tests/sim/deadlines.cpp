@@ -27,7 +27,7 @@ class Season {
  public:
   explicit Season(Simulation& simulation) : world_(simulation.world), cluster_(simulation.cluster) {
     cluster_.machines = std::min(cluster_.machines, 3);
-    cluster_.walkers_each = world_.between(1, 2);
+    cluster_.walkers_each = dice_.between(1, 2);
     cluster_.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
     // All jobs count as the command's own, whose clock is the run's.
     world_.skew_seconds.clear();
@@ -41,7 +41,7 @@ class Season {
   void run() {
     sleepFor(1h);
     backUp(parametersOfNight(), std::nullopt);
-    for (uint64_t nights = world_.between(1, 3); nights > 0; --nights) {
+    for (uint64_t nights = dice_.between(1, 3); nights > 0; --nights) {
       sleepFor(12h);
       makeBacklog();
       const std::vector<Place> changes = makeSmallChanges();
@@ -52,7 +52,7 @@ class Season {
 
  private:
   bool draws(double chance, const char* event) {
-    if (!world_.chance(chance)) return false;
+    if (!dice_.chance(chance)) return false;
     world_.trace("FAULT {}", event);
     ++world_.seen[event];
     return true;
@@ -98,14 +98,14 @@ class Season {
   // Returns the names that the night must save.
   std::vector<Place> makeSmallChanges() {
     std::map<ObjectId, Place> changed;
-    for (uint64_t left = world_.between(1, 4); left > 0; --left) {
-      ObjectId id = world_.pick(saved_);
+    for (uint64_t left = dice_.between(1, 4); left > 0; --left) {
+      ObjectId id = dice_.pick(saved_);
       Place place = *filesystem_.find(id)->places.begin();
-      const uint64_t kind = world_.below(3);
+      const uint64_t kind = dice_.below(3);
       if (kind == 1) id = filesystem_.make(place = {place.parent, randomName()}, FileType::kRegular);
       if (kind == 2) {
         list(place);
-        const Place to{filesystem_.find(world_.pick(saved_))->places.begin()->parent, randomName()};
+        const Place to{filesystem_.find(dice_.pick(saved_))->places.begin()->parent, randomName()};
         filesystem_.rename(std::exchange(place, to), to);
       }
       filesystem_.write(id);
@@ -134,32 +134,32 @@ class Season {
     // Without a log, a night that rescans must be long enough to look at each file. Lists lead to one if they fall
     // behind.
     const bool may_rescan = guide_ == Guide::kNothing || (guide_ == Guide::kList && has_left_work_);
-    cluster_.most_operations = 1s / world_.spread(20ms, may_rescan ? 60ms : 500ms);
-    if (draws(0.4, "slow link")) cluster_.store.link_rate = world_.between(25'000, 100'000);
-    const Duration lag = draws(0.3, "far store") ? world_.spread(5ms, 30ms) : 0s;
+    cluster_.most_operations = 1s / dice_.spread(20ms, may_rescan ? 60ms : 500ms);
+    if (draws(0.4, "slow link")) cluster_.store.link_rate = dice_.between(25'000, 100'000);
+    const Duration lag = draws(0.3, "far store") ? dice_.spread(5ms, 30ms) : 0s;
     for (Node machine = 0; machine < cluster_.machines; ++machine) world_.lag[{machine, kStore}] = lag;
     if (draws(0.25, "dead data server")) {
-      filesystem_.data_server_down = world_.below(4);
+      filesystem_.data_server_down = dice_.below(4);
     } else if (draws(0.15, "dead metadata server")) {
       filesystem_.metadata_server_down = (filesystem_.serverOf(kRoot) + 1) % 3;
     }
     if (!draws(0.3, "clock steps back")) return;
     faults.spawn([this, length] {
-      sleepFor(length * world_.between(2, 100) / 100);
-      const int64_t step = world_.spread(5s, 1h) / 1s;
+      sleepFor(length * dice_.between(2, 100) / 100);
+      const int64_t step = dice_.spread(5s, 1h) / 1s;
       for (Node machine = 0; machine < cluster_.machines; ++machine) world_.skew_seconds[machine] -= step;
     });
   }
 
   void night(const std::vector<Place>& changes) {
     // A site's command may take up to half of the night, before the run is opened.
-    const Duration length = draws(0.3, "slow command") ? world_.spread(kNight / 2, kNight) : kNight;
+    const Duration length = draws(0.3, "slow command") ? dice_.spread(kNight / 2, kNight) : kNight;
     Group faults;
     drawFaults(faults, length);
     BackupParameters parameters = parametersOfNight();
     parameters.has_deadline = true;
     parameters.patience_ms = kNight / 20 / 1ms;
-    if (world_.chance(0.5)) parameters.rescan_seconds = 48h / 1s;
+    if (dice_.chance(0.5)) parameters.rescan_seconds = 48h / 1s;
     if (guide_ != Guide::kList) {
       parameters.full = draws(0.2, "--full");
       parameters.rescan = !parameters.full && draws(0.2, "--rescan");
@@ -223,8 +223,10 @@ class Season {
 
   World& world_;
   Cluster& cluster_;
-  const Guide guide_ = world_.pick(std::array{Guide::kLog, Guide::kLog, Guide::kList, Guide::kNothing});
-  MemoryFilesystem filesystem_{world_.below(UINT64_MAX),
+  // Apart from the draws of each message, so that a seed keeps its nights when the code changes.
+  World dice_{world_.below(UINT64_MAX), Plant::kNone, false};
+  const Guide guide_ = dice_.pick(std::array{Guide::kLog, Guide::kLog, Guide::kList, Guide::kNothing});
+  MemoryFilesystem filesystem_{dice_.below(UINT64_MAX),
                                {.logged = guide_ == Guide::kLog, .page_entries = 64, .width = 2}};
   std::vector<ObjectId> saved_;  // the files of the first backup
   std::vector<std::unique_ptr<Source>> sources_;

@@ -243,7 +243,10 @@ void planFindingOutstanding(Planner& run) {
 bool mayHavePassedUnseen(Planner& run) { return run.has(kUnseenTable) && !isWindingDown(run); }
 
 // The stage that is being planned has its stamp already.
-void endWalking(Planner& run) { run.state.wind_down.walk_stamp = run.stage.stamp - 1; }
+void endWalking(Planner& run) {
+  run.state.wind_down.walk_stamp = run.stage.stamp - 1;
+  run.state.wind_down.walk_ended = run.context.services.clock();
+}
 
 void endFollowingChanges(Planner& run) {
   if (!keepsPlace(run.state) || !hasFollowedChanges(run)) return;
@@ -304,7 +307,9 @@ void handOnRescan(const Planner& run, const SnapshotInfo& info, Handover& next) 
   if (!wind_down.goes_on && wind_down.source.trust.frozen()) rescan_progress.view_stamp = run.stage.stamp;
   rescan_progress.lost_reader |= wind_down.lost_log;
   rescan_progress.lacked_rights |= !run.context.source.info().trust.all_xattrs;
-  rescan_progress.worked_ms += millisecondsBetween(wind_down.counted_until, run.context.services.clock());
+  const int64_t worked_ms = millisecondsBetween(wind_down.counted_until, run.context.services.clock());
+  // After a clock has been set back, the shares count as even.
+  rescan_progress.worked_ms = worked_ms >= 0 ? rescan_progress.worked_ms + worked_ms : rescan_progress.spent_ms;
   // The turns took more than their half, in a huge directory or before they came to what is outstanding.
   const bool is_behind = 2 * rescan_progress.worked_ms < rescan_progress.spent_ms;
   // One step of what is outstanding may need more than half of a night, since its path must be found first.
@@ -314,8 +319,8 @@ void handOnRescan(const Planner& run, const SnapshotInfo& info, Handover& next) 
   const bool explores = next.first_round && info.files + info.directories > base.files + base.directories;
   // What --full reads again comes after the passes, which may fill the first night of every look, or its last.
   // If they have left the backlog its half, the next night must not do without a look at the day's changes.
-  const bool has_left_half = run.state.reread.has_had_half || (leftWork(run) && !is_behind);
-  const bool needs_rereads = (!wind_down.goes_on || hasConfirmedAny(run)) && leftFullUnfinished(run) && !has_left_half;
+  const bool needs_rereads =
+      (!wind_down.goes_on || hasConfirmedAny(run)) && leftFullUnfinished(run) && !run.state.reread.has_had_half;
   // The passes may fit no night, and the next can do without them.
   const bool lacks_only_passes =
       !wind_down.goes_on && !run.state.logged && droppedTasks(run) && !leftWork(run) && !rescan_progress.disturbed;

@@ -146,9 +146,10 @@ void planRereads(Planner& run) {
     state.ends = Time{wallClock().seconds + std::max(taken, kLeastSeconds)};
   }
   const BackupParameters& parameters = run.context.parameters;
-  const int64_t time = run.context.services.clock().seconds;
-  state.has_had_half = parameters.stops_at && !isWindingDown(run) &&
-                       time - parameters.started.seconds < parameters.stops_at->seconds - time;
+  const WindDownState& wind_down = run.state.wind_down;
+  const int64_t passes = run.context.services.clock().seconds - wind_down.walk_ended.seconds;
+  const int64_t looking = wind_down.rescan_progress.spent_ms / 1000 + passes;
+  state.has_had_half = parameters.stops_at && 3 * looking < parameters.stops_at->seconds - parameters.started.seconds;
   run.partition(kObjectsTable, finding(run.width));
 }
 

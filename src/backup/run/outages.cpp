@@ -130,8 +130,7 @@ void Outages::probeUntilAnswered(std::function<void()> body) {
     blocking->leaveBehind();
     BlockingCalls::watch(blocking);
     persist(body, [this, began = now()](const Error&) {
-      if (hasDeadline() && !hasLostPatience() && !clock_->summary().others_may_reach && restAnswers(now() - began))
-        clock_->note();
+      if (hasDeadline() && !hasLostPatience() && restAnswers(now() - began)) clock_->note();
     });
     clock_->noteRecovery();
   });

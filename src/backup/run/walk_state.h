@@ -36,7 +36,7 @@ struct RereadState {
   bool only_when_met = false;  // Handover::rereads_when_met
   RereadScope scope;
   std::optional<Time> routine_began;  // as Handover's
-  bool has_had_half = false;          // of the night
+  bool has_had_half = false;          // of the night, together with the backlog
 
   bool covers(ObjectId id, uint64_t stamp, Time ctime) const;
 };

@@ -61,6 +61,7 @@ struct WindDownState {
   uint64_t entries_in_turns = 0;
   // A night from the log that was asked to look at all does so after the day's changes, and counts as of this kind.
   std::optional<BackupMode> scan;
+  Time walk_ended;
 };
 
 // A row of kPendingTable. Snapshots store it, so fields may only be appended.

@@ -32,8 +32,8 @@ void joinRecords(Walk& walk, std::vector<Entry>& entries, std::vector<std::optio
     while (i < end && !entries[i].guess()) ++i;
     if (i == end) return;
     // A cursor that hid deletions would read on through all that a dropped tree has left, for each key that it lacks.
-    Cursor rows = walk.catalog.objects.scan(
-        {recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'}, Deletions::kShow);
+    Cursor rows = walk.catalog.objects.scan({recordKey(entries[i].guess()), recordKey(entries[end - 1].guess()) + '\0'},
+                                            Deletions::kShow);
     for (; i < end && bytes < kTaskSlack; ++i) {
       const Bytes key = recordKey(entries[i].guess());
       rows.seek(key);
