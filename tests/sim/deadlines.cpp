@@ -7,6 +7,7 @@
 #include "backup/result.h"
 #include "engine/deadline.h"
 #include "engine/run_clock.h"
+#include "format/lack.h"
 #include "repository/damage.h"
 #include "sim/simulation.h"
 #include "support/mounted_source.h"
@@ -134,7 +135,8 @@ class Season {
     // Without a log, a night that rescans must be long enough to look at each file. Lists lead to one if they fall
     // behind.
     const bool may_rescan = guide_ == Guide::kNothing || (guide_ == Guide::kList && has_left_work_);
-    cluster_.most_operations = 1s / dice_.spread(20ms, may_rescan ? 60ms : 500ms);
+    // A known issue: what has failed is tried again along with the day's changes (backup/retried_files_test.cpp).
+    cluster_.most_operations = 1s / dice_.spread(20ms, may_rescan || has_had_errors_ ? 60ms : 500ms);
     if (draws(0.4, "slow link")) cluster_.store.link_rate = dice_.between(25'000, 100'000);
     const Duration lag = draws(0.3, "far store") ? dice_.spread(5ms, 30ms) : 0s;
     for (Node machine = 0; machine < cluster_.machines; ++machine) world_.lag[{machine, kStore}] = lag;
@@ -183,6 +185,7 @@ class Season {
       backUpInTime();
     }
     has_left_work_ = info.pending > 0;
+    has_had_errors_ = info.errors + info.out_of_reach > 0;
     if (has_left_work_) ++world_.seen["pending work"];
     requireSaved(info, changes);
     filesystem_.data_server_down = filesystem_.metadata_server_down = std::nullopt;
@@ -190,15 +193,23 @@ class Season {
   }
 
   void requireSaved(const SnapshotInfo& info, const std::vector<Place>& changes) {
+    const SnapshotRows rows(cluster_.truth, info);
+    const std::set<ObjectId> were_pending = std::exchange(pending_, {});
+    for (const Note& note : rows.notes) {
+      if (lackOf(note).isPending()) pending_.insert(note.id);
+    }
     // Any way may lead through it, and its log cannot be read.
     if (filesystem_.metadata_server_down) return;
-    const SnapshotRows rows(cluster_.truth, info);
     for (const Place& place : changes) {
       const ObjectId id = filesystem_.at(place);
       if (filesystem_.isOutOfReach(id)) continue;
       const MemoryFilesystem::Object& file = *filesystem_.find(id);
       const auto name = rows.names.find(place);
       const auto contents = name != rows.names.end() ? rows.contents.find(name->second.id) : rows.contents.end();
+      // A rescan leaves such a file in the backlog, and does not ask whether it has changed.
+      if (info.mode == BackupMode::kRescan && guide_ != Guide::kLog && name != rows.names.end() &&
+          were_pending.contains(name->second.id))
+        continue;
       if (contents == rows.contents.end() ||
           contents->second != MemoryFilesystem::contents(id, file.version, file.attributes.size))
         fail(Fault::kFailed, "the snapshot lacks the day's change of {} (file {})", place.name, id.low);
@@ -231,7 +242,9 @@ class Season {
   std::vector<ObjectId> saved_;  // the files of the first backup
   std::vector<std::unique_ptr<Source>> sources_;
   std::map<const SimProcess*, Source*> source_of_;
+  std::set<ObjectId> pending_;  // in the last snapshot
   bool has_left_work_ = false;
+  bool has_had_errors_ = false;
   Bytes lines_;  // of the next list
   int lists_ = 0;
 };

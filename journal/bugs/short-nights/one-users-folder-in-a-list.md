@@ -15,4 +15,4 @@
 **Still open.**
 
 - That first night is still `incomplete` after 45 s. What else is slow there was not traced.
-- A walker had 821 MiB in the audit of 200 million files.
+- A walker had 821 MiB in the audit of 200 million files. A task has since come to hold [few postings](../../sums-at-any-size.md) and few rows, but that size has not been run again.
