@@ -14,6 +14,7 @@ uint64_t costOfReturn(int directories) {
     const ObjectId tree = filesystem.make({kRoot, "tree"}, FileType::kDirectory);
     // The ids in each directory lie far apart, as they do with several servers.
     std::vector<ObjectId> all;
+    all.reserve(directories);
     for (int i = 0; i < directories; ++i) all.push_back(makeFiles(filesystem, {tree, std::to_string(i)}, 1, 200));
     for (const ObjectId directory : all) filesystem.make({directory, randomName()}, FileType::kRegular);
     makeFiles(filesystem, {kRoot, "rest"}, 10 * directories, 200);
