@@ -44,6 +44,11 @@ class ShardRunner {
   ObsoleteSegments& obsolete() { return obsolete_; }
 
  private:
+  struct Kept : Checkpoint {
+    bool is_thinned = false;  // it has only the merges, whose inputs must be spared
+  };
+
+  static Kept keep(const std::vector<const Task*>& tasks, Results results, History history);
   // From when the order has a quota.
   struct Trial {
     Instant began;
@@ -65,7 +70,8 @@ class ShardRunner {
   // Each is false if the shard now belongs to another job, or the store has dropped an upload.
   bool commit(std::vector<Task> stolen);
   // The checkpoint needs the uploads before `mark`.
-  bool swapTo(Checkpoint checkpoint, std::vector<Task> stolen, uint64_t mark);
+  bool swapTo(const std::vector<const Task*>& tasks, const Results& results, const History& history,
+              std::vector<Task> stolen, uint64_t mark);
   WorkPeriod::Sample sample() const;
 
   RunRecords& records_;
@@ -79,8 +85,7 @@ class ShardRunner {
   ShardState state_;
   History history_;
   Counters inherited_;
-  Checkpoint committed_;
-  bool is_thinned_ = false;     // that lacks all tasks but the merges
+  Kept committed_;
   size_t committed_bytes_ = 0;  // once this turn has stored it
   FadingPeak commit_duration_{kCommitHalfLife};
   Duration last_commit_took_{};

@@ -20,8 +20,8 @@ constexpr unsigned kMaxFailedStarts = 50;
 
 }  // namespace
 
-void WalkerConnection::copyTasks(std::vector<Task>& out) const {
-  for (const auto& [number, task] : tasks_) out.push_back(task);
+void WalkerConnection::listTasks(std::vector<const Task*>& out) const {
+  for (const auto& [number, task] : tasks_) out.push_back(&task);
 }
 
 void WalkerConnection::give(std::vector<Task> tasks) {
@@ -265,7 +265,7 @@ void WalkerConnection::reclaimTasks(End end, bool crashed) {
       if (sum >= kHopelessBlame) fail(Fault::kFailed, "a task of kind {} keeps killing its walker", task->second.kind);
     }
   }
-  copyTasks(state_.unassigned);
+  for (auto& [number, task] : tasks_) state_.unassigned.push_back(std::move(task));
   tasks_.clear();
   order_.share = reporting_ = false;
   state_.credit.forget(credit_);

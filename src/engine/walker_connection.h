@@ -64,7 +64,7 @@ class WalkerConnection {
   bool reporting() const { return reporting_; }
   uint64_t queued() const { return busy() ? queued_ : 0; }
   uint64_t running() const { return busy() ? running_ : 0; }
-  void copyTasks(std::vector<Task>& out) const;
+  void listTasks(std::vector<const Task*>& out) const;
 
   void give(std::vector<Task> tasks);
   void askToShare();

@@ -118,9 +118,9 @@ uint64_t WalkerPool::runningTasks() const {
   return running;
 }
 
-std::vector<Task> WalkerPool::tasks() const {
-  std::vector<Task> tasks = state_.unassigned;
-  for (const WalkerConnection& walker : walkers_) walker.copyTasks(tasks);
+std::vector<const Task*> WalkerPool::tasks() const {
+  std::vector<const Task*> tasks = pointersTo(state_.unassigned);
+  for (const WalkerConnection& walker : walkers_) walker.listTasks(tasks);
   return tasks;
 }
 

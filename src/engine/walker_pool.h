@@ -32,7 +32,7 @@ class WalkerPool {
   // About how many tasks are waiting.
   uint64_t spareTasks() const;
   uint64_t runningTasks() const;
-  std::vector<Task> tasks() const;
+  std::vector<const Task*> tasks() const;  // until the caller waits
   // Before results() goes into a checkpoint. It does not wait.
   void sealResults(ObsoleteSegments& obsolete);
   const Results& results() const { return state_.results; }
@@ -69,5 +69,12 @@ class WalkerPool {
   size_t unassigned_before_demand_ = 0;
   Signal changed_;
 };
+
+inline std::vector<const Task*> pointersTo(const std::vector<Task>& tasks) {
+  std::vector<const Task*> pointers;
+  pointers.reserve(tasks.size());
+  for (const Task& task : tasks) pointers.push_back(&task);
+  return pointers;
+}
 
 }  // namespace sheaf

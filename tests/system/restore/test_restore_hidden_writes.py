@@ -23,6 +23,13 @@ def aged(top):
     return top
 
 
+def age_damage_on_simfs(path):
+    """A restore that waits for a clock's answer takes the writes of as long before it for new."""
+    source = run("findmnt", "--noheadings", "--output", "SOURCE", "--target", path).stdout.split()[-1]
+    if source.startswith("simfs://"):
+        simfs("set", source, "--clock-skew", 120)
+
+
 def kept(result):
     assert {kind for kind, _ in remarks(result)} <= {"kept"}
     return [path for _, path in remarks(result)]

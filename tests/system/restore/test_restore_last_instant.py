@@ -12,7 +12,7 @@ from programs import BIN, wait_until
 from restore.scenes import ONE, Remote, interrupt, remarks
 from restore.test_restore_among_moves import OVER, SAVED, tree
 from restore.test_restore_close_writes import held, let_go
-from restore.test_restore_hidden_writes import aged
+from restore.test_restore_hidden_writes import age_damage_on_simfs, aged
 from trees import MIB, write
 
 pytestmark = needs_strace
@@ -29,9 +29,11 @@ def top(where, owned, simfs_up, tmp_path):
 
 def hold_at_rename(repo, tmp_path, file, *command):
     """At the first rename to or from that name."""
+    age_damage_on_simfs(file)
     restore = held(repo, log := tmp_path / "trace", "renameat,renameat2", "delay_enter=600s:when=1", *command,
                    only=("-P", file.name))
-    wait_until(lambda: log.exists() and f'"{file.name}"' in log.read_text(), "the rename")
+    wait_until(lambda: log.exists() and f'"{file.name}"' in log.read_text() or not restore.running(), "the rename")
+    assert restore.running(), restore.wait(code=None).stdout
     restore.held_thread = next(int(line.split()[0]) for line in log.read_text().splitlines() if "rename" in line)
     return restore
 
