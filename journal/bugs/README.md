@@ -516,6 +516,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [The Slurm example on a real Slurm](commands/the-slurm-example.md)
 - [Summaries and `status` tell the truth](commands/true-counts.md)
 - [Two false sentences of `erase` and `diff`](commands/two-false-sentences.md)
+- [Giving up an older release's run left `check` failing](commands/an-old-run-without-its-twin.md)
 
 ## Tests
 

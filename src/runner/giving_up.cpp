@@ -8,6 +8,7 @@
 #include "base/warnings.h"
 #include "repository/holds.h"
 #include "repository/reserve.h"
+#include "repository/twins.h"
 #include "runner/deadline.h"
 #include "runner/restore_ending.h"
 #include "runner/run_place.h"
@@ -16,6 +17,8 @@
 
 namespace sheaf {
 namespace {
+
+constexpr size_t kTwinsAtOnce = 16;
 
 // The registration stays only where a snapshot lets the next run go on from it.
 std::optional<UnreleasedLog> releaseUnusedLog(Repository& repository, const BackupParameters& parameters) {
@@ -43,6 +46,17 @@ void releaseHoldsOfCopy(Repository& repository, Workspace& workspace, const Run&
   }
 }
 
+// Only a run's own release can conclude it, and it may have been stopped between a record and its twin.
+void completeLastTwins(Repository& repository) {
+  Store& store = repository.store();
+  std::vector<std::string> keys = listKeys(store, stored::kErasures.folder());
+  for (const Listed& listed : repository.listing()) {
+    if (!listed.forgotten()) keys.insert(keys.end(), listed.entries.begin(), listed.entries.end());
+  }
+  parallelFor(keys.size(), kTwinsAtOnce,
+              [&](size_t i) { tolerate(Fault::kNotFound, [&] { completePair(store, keys[i]); }); });
+}
+
 }  // namespace
 
 GivenUp giveUpRun(Repository& repository, Runner& runner, const Run& run) {
@@ -67,6 +81,7 @@ GivenUp giveUpRun(Repository& repository, Runner& runner, const Run& run) {
       // It may have made its snapshot the head, and not have listed it.
       if (run.state == Run::kDecided && livesInRepository(run))
         repository.relist(repository.listingUpTo(repository.heads()));
+      if (!run.legible() && livesInRepository(run)) completeLastTwins(repository);
       abandoned = runner.abandon(run);
     });
     if (!abandoned) fail(Fault::kFailed, "{} has just ended, or is about to", run.name);

@@ -25,3 +25,10 @@ The script failed once under heavy load, and here in 2 of 412 runs. It said that
 ## A vault that refused every pull
 
 It was seen once, with an erasure by 0.5.0 in the vault. Three more runs of that seed, each of about 170 simulated days from 0.5.0 to today's code, passed. The trial does not replay exactly, so this stays untraced.
+
+## Two system tests that failed when shaken
+
+All system tests but those of stores and runs were shaken twice: 2 of 5,088 runs failed.
+
+- `test_the_write_gets_its_name_back[simfs-large]`, in 3 of 36 further runs. When all three probes of simfs's clocks lagged, the restore took the test's fresh damage for new work, and kept it. The tests of that file now put those clocks ahead after the damage. 36 runs passed.
+- `test_one_huge_directory_does_not_fill_memory` allows 256 MiB. On a crowded machine its job has 65 to 87 and a walker 129 to 135. When shaken, 2 of 24 runs pass the limit, and one earlier reached 423. Encoding checkpoints without a copy of their tasks did not change that. A job may hold 256 MiB on their way to a store that stands still, which is the likely cause. **It is not mended.**

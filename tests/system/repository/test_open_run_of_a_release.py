@@ -9,7 +9,7 @@ from programs import Sheaf
 from runs.test_joiners import ONE
 from trees import write
 
-pytestmark = pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "0.7.0"])
+each_release = pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "0.7.0"])
 
 
 @pytest.fixture
@@ -23,6 +23,7 @@ def backup(tmp_path):
     return "backup", write(tmp_path / "tree/file").parent, "--name", "open", *ONE
 
 
+@each_release
 def test_it_stays_as_that_release_needs_it(old, backup, release):
     [status] = old("status", "--json", code=None).lines("status")
 
@@ -38,6 +39,7 @@ def test_it_stays_as_that_release_needs_it(old, backup, release):
     assert before and needed() == before and (old.path / "config").read_bytes() == config
 
 
+@each_release
 @pytest.mark.parametrize("way", ["abort", "rebuild-ledger"])
 def test_a_new_backup_follows_once_it_is_given_up(old, backup, way):
     if way == "rebuild-ledger":
@@ -46,3 +48,12 @@ def test_a_new_backup_follows_once_it_is_given_up(old, backup, way):
     assert old(*backup, "--json").summary["files"] == 1
     old("prune")
     old("check", "--read-data")
+
+
+@pytest.mark.parametrize("release", ["0.6.0", "0.7.0"])
+def test_giving_it_up_writes_the_twin_that_it_may_not_have_got_to(old, backup):
+    old(*backup[:2], "--name", "other", *ONE)
+    [twin] = (old.path / "twin/snapshots/other").iterdir()
+    twin.unlink()
+    old("abort")
+    old("check")
