@@ -75,10 +75,12 @@ Node openByHandle(const Node& mount, const FileHandle& handle, int flags) {
 
 uint32_t foreignVolume(ByteView path) { return hash32(path) | kForeignBit; }
 
+uint32_t crossedVolume(uint64_t name) { return name >> 32 | kForeignBit; }
+
 Volume::Volume(const Node& node, const Mount& mount, const Traits& traits, std::optional<uint64_t> name)
     : traits_(traits),
       mount_(mount),
-      number_(name ? *name >> 32 | kForeignBit : kOwn),
+      number_(name ? crossedVolume(*name) : kOwn),
       mixed_in_(name.value_or(0)),
       device_minor_(node.status().stx_dev_minor) {
   const bool shows_default = traits.layouts != nullptr && traits.layouts->showsRootDefault();

@@ -27,6 +27,8 @@ Node openByHandle(const Node& mount, const FileHandle& handle, int flags);
 
 // The volume part of the id of a mount point that is not crossed, at `path` below the source's root.
 uint32_t foreignVolume(ByteView path);
+// That of a crossed one, by the name that its Volume is given.
+uint32_t crossedVolume(uint64_t name);
 inline bool isForeign(ObjectId id) { return id.high >> 63 != 0; }
 inline uint32_t volumeOf(ObjectId id) { return id.high >> 32; }
 inline uint64_t inodeOf(ObjectId id) { return id.high << 32 | id.low >> 32; }

@@ -16,11 +16,12 @@ def under_clock(offset: str) -> tuple[str, ...]:
 class Merged:
     """A mergerfs of any directories."""
 
-    def __init__(self, folder: Path, *branches: Path, path: Path | None = None) -> None:
+    def __init__(self, folder: Path, *branches: Path, path: Path | None = None, name: str = "") -> None:
         self.path = path or folder / "mount"
         for directory in (folder, self.path):
             directory.mkdir(parents=True, exist_ok=True)
         options, joined = "minfreespace=1M,cache.entry=0,cache.attr=0", ":".join(map(str, branches))
+        options += f",fsname={name}" if name else ""
         self.daemon = Background(["mergerfs", "-f", "-o", options, joined, self.path], folder / "log")
         wait_until(self.path.is_mount, "mergerfs")
 
@@ -61,10 +62,10 @@ class Union:
         self.plug(name, self.make_disk(name))
         os.setxattr(self.path / ".mergerfs", "user.mergerfs.srcmounts", b"+>" + bytes(self.system / name))
 
-    def mount_again(self, *branches: str) -> None:
+    def mount_again(self, *branches: str, name: str = "") -> None:
         self.merged.stop()
         self.merged = Merged(self.folder / "-".join(branches), *(self.system / each for each in branches),
-                             path=self.path)
+                             path=self.path, name=name)
 
     def unplug(self, branch: str) -> None:
         unmount(self.system / branch)

@@ -23,7 +23,7 @@ Its default name is a list of its branches, which Sheaf took for servers and an 
 
 **Fix.** A source with another name is the same if it has the same root and one of the last snapshot's disks. A crossed one is numbered without its branches, and its members tell what it lacks. To take the branches out of the source's identity too was simpler, but would have let another pool pass, for a joiner as well.
 
-**Cost.** A crossed mergerfs without `fsname` gets new ids once, and is read again. A snapshot of 0.7.0 knows no disks, so the source must keep its name for one night. A run that is open across such a mount is refused once, as after any change of mounts.
+**Cost.** A crossed mergerfs without `fsname` gets new ids once, and is read again. At first that night called it hidden, and `forget` kept the night before for good; a tester found that. Now its old number is known too, and those of the mounts in it. A snapshot of 0.7.0 knows no disks, so the source must keep its name for one night. A run that is open across such a mount is refused once, as after any change of mounts.
 
 ## A doubt that only a deleted file had raised never ended
 

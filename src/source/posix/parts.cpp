@@ -79,9 +79,10 @@ Parts::Parts(const Node& root, const Mount& mount, const Traits& traits, const S
   versions = frozen ? frozenVersions(volume, *making) : chooseVersions(volume, &root, making);
 }
 
-Parts::Parts(const Node& node, const Mount& mount, uint64_t name, bool recall)
+Parts::Parts(const Node& node, const Mount& mount, uint64_t name, bool recall, uint32_t former_volume)
     : volume(node, mount, traitsOf(mount.type), name),
       recall(recall),
+      former_volume(former_volume),
       identity(chooseIdentity(volume, node, nullptr)),
       versions(chooseVersions(volume, nullptr, std::nullopt)) {
   if (canTurnBare()) std::ignore = Dispatcher::guarded([&] { landmarks = Landmarks::sizeOf(node); });

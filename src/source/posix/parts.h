@@ -13,7 +13,7 @@ struct Parts {
   // For the source's own filesystem. `root`, its open root directory, must outlive this.
   Parts(const Node& root, const Mount& mount, const Traits& traits, const SourceOptions& options);
   // For a filesystem that is mounted below it. `node` is any object there, and `name` is the Volume's.
-  Parts(const Node& node, const Mount& mount, uint64_t name, bool recall);
+  Parts(const Node& node, const Mount& mount, uint64_t name, bool recall, uint32_t former_volume = Volume::kOwn);
   Parts(const Parts&) = delete;
   Parts& operator=(const Parts&) = delete;
 
@@ -31,6 +31,7 @@ struct Parts {
 
   Volume volume;
   bool recall;
+  uint32_t former_volume = Volume::kOwn;  // its number in release 0.7.0, which named a mergerfs by its last branch
   Duration status_age = glusterStatusAge(volume.mount());  // as Capture's
   std::optional<ViewFacts> view;
   std::unique_ptr<Identity> identity;

@@ -147,6 +147,16 @@ def test_a_union_stays_the_same_when_it_is_mounted_with_another_last_disk(repo, 
     assert (summary["verdict"], summary["mode"], summary["files"]) == ("complete", "rescan", 9)
 
 
+def test_a_crossed_union_that_an_older_release_knew_by_its_last_branch_hides_nothing(repo, union):
+    (union.path / "inner").mkdir()
+    inner = fill(union.make_disk("inner"), 1)
+    for name in ("b", ""):
+        union.mount_again("a", "b", name=name)
+        run("mount", "--bind", inner, union.path / "inner")
+        assert night(repo, union.path.parent, "--cross-mounts") == ("complete", 7)
+        assert repo("skipped", "latest").stdout == ""
+
+
 def test_a_union_of_other_disks_is_refused(repo, union):
     night(repo, union.path)
     for name in ("c", "d"):
