@@ -8,6 +8,7 @@
 #include "base/warnings.h"
 #include "repository/holds.h"
 #include "repository/reserve.h"
+#include "repository/sealed_object.h"
 #include "repository/twins.h"
 #include "runner/deadline.h"
 #include "runner/restore_ending.h"
