@@ -132,6 +132,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [An error that outlived its directory](lost-and-kept/an-error-that-outlived-its-directory.md)
 - [`forget` removed the last copy of an unread file after a rename](lost-and-kept/an-unread-file-that-was-renamed.md)
 - [An unread name changed hands, and `forget` took a last copy](lost-and-kept/an-unread-name-that-changed-hands.md)
+- [`--full` kept the old packs of files that passed through `~lost`](lost-and-kept/full-kept-the-packs-of-lost-files.md)
 - [Edits were forgotten after an error and a short night](lost-and-kept/edits-forgotten-after-an-error-and-a-cut.md)
 - [An error, a mount or a lock was taken for a deletion](lost-and-kept/errors-taken-for-deletions.md)
 - [A cut night moved files out of their private directory](lost-and-kept/kept-files-and-their-guards.md)

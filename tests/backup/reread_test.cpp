@@ -20,6 +20,28 @@ std::set<PackId> packsOf(MemorySite& site, const SnapshotInfo& info) {
   return packs;
 }
 
+TEST(Full, StoresAgainWhatHasPassedThroughLost) {
+  int met = 0;
+  for (uint64_t calls = 4; calls < 40; calls += 2) {
+    onSite(1, {.logged = false, .page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Trust::Ids::kStable);
+      filesystem.make({makeFiles(filesystem, {kRoot, "a"}, 3), "large"}, FileType::kRegular, true);
+      const ObjectId deep = makeFiles(filesystem, {makeFiles(filesystem, {kRoot, "b"}, 3), "deep"}, 3);
+      const SnapshotInfo first = backUp(site).info;
+      filesystem.rename({kRoot, "a"}, {deep, "a"});
+      sleepFor(1h);
+      site.parameters.full = true;
+      SnapshotInfo info = Night(site, {.begin = calls, .hurry = calls}).run([] {});
+      met += SnapshotRows(site.repository, info).lost.empty() ? 0 : 1;
+      site.parameters.full = false;
+      for (int night = 0; night < 3; ++night) info = Night(site, {}).run([] {});
+      EXPECT_EQ(info.verdict, Verdict::kComplete);
+      for (const PackId& pack : packsOf(site, first)) EXPECT_FALSE(packsOf(site, info).contains(pack)) << calls;
+    });
+  }
+  EXPECT_GT(met, 0);
+}
+
 TEST(Full, ShortNightsKeepEveryCopyUntilAllIsStoredAgain) {
   for (const bool logged : {true, false}) {
     onSite(1, {.logged = logged, .page_entries = 64}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
