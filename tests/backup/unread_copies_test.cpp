@@ -137,6 +137,20 @@ TEST_P(UnreadCopies, OutlastARenameOverAnotherUnreadFileAfterAWrite) {
   }
 }
 
+TEST_P(UnreadCopies, OutlastThatThoughAShorterFileTakesTheOldName) {
+  afterFirstNight(Ids::kByPath, [&](MemorySite&, MemoryFilesystem& filesystem) {
+    obstruct(filesystem.make({project, "new"}, FileType::kRegular));
+    filesystem.write(file, /*resize=*/true);
+    saveAnew();
+    filesystem.write(file);
+    obstruct(file);
+    filesystem.rename({project, "0"}, {project, "new"});
+    filesystem.make({project, "0"}, FileType::kRegular);
+    for (int nights = 0; nights < 3; ++nights) EXPECT_LE(night(), 3);
+    EXPECT_TRUE(hasCopy());
+  });
+}
+
 // A known issue unless the new file is the shorter: that looks like this one, read at last, and another that is new.
 TEST_P(UnreadCopies, OutlastAMoveWhileTheyKeepBeingWrittenAndAnotherFileTakesTheName) {
   for (const bool is_shorter : {true, false}) {

@@ -18,7 +18,7 @@
 
 **Files that are written too.** Two more signs tell these from a write:
 
-- A file that was written and then renamed over an unread name has a ctime after its mtime. So has each file that is saved by a rename, and one of those that no night can read would keep every snapshot. So it counts only if a saved file has gone from the same directory. The lead looks through at most 16,384 of its names.
+- A file that was written and then renamed over an unread name has a ctime after its mtime. So has each file that is saved by a rename, and one of those that no night can read would keep every snapshot. So it counts only if a saved file has gone from the same directory, or its name has a shorter one now, which a tester added. The lead looks through at most 16,384 of its names.
 - A file that keeps being written does not shrink, as a rule. If its name now has a shorter one, as after the rotation of a log, the doubt passes on.
 
 **A name with an old record.** A tester of tools then lost a file that was never written: it was renamed over a saved one, and a night later moved on, while a new file took the name. That name's record had the copy and the attributes of the replaced file, and the rule passed over such records. Nothing tells whether the file is still there. So if a name has come or gone in its directory, the doubt also takes in tonight's new unread files, but only those that have not been written. To take them all would let a chain of busy files hold a snapshot for ever. `OutlastARenameOverASavedFileAndThenARotation` failed before.
@@ -28,6 +28,7 @@
 | One history | The other |
 |---|---|
 | The saved `a` is renamed over the unread `b`, and written there. | `a` is deleted, and `b` is written. |
+| The saved `a` is written and renamed over the unread `b`. A new `a` gets at least its old size. | `a` and `b` are each saved by a rename. |
 | The unread `log` is written, and renamed to `log.1`. A new `log` gets at least its old size. | `log` is written and closed, and a new `log.1` cannot be read. |
 
 The right ones happen every night beside any busy file. To keep the copy for the left ones is to keep every snapshot, or one for ever. The same holds if both files have one size and mtime. Also left is a written file that comes from another directory, which only a user's every deletion would show. `OutlastARenameOverAnotherUnreadFileAfterAWrite` and `OutlastAMoveWhileTheyKeepBeingWrittenAndAnotherFileTakesTheName` each pass for the sign, and expect the failure without it.
