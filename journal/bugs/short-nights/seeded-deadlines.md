@@ -16,4 +16,8 @@
 
 **Open.** What the last night could not read is tried again along with the day's changes. After a scan behind a dead server that is much, and new names wait for it. Those rows could become outstanding work, but the catch-up's guards rely on meeting them among the changed objects, so that was not built. `RetriedFiles.WaitBehindTheDaysNewFiles` is expected to fail. The workload gives the night after one with errors a cap under which a scan fits; without that, 4 of about 550 seeds failed.
 
+Without a log, a rescan that was cut in a new directory goes on there the next night, with no new look at the rest. `NewData.DelaysNoEditOfTheNextDayWithoutALog` is expected to fail. A new look each night would mend that, but a rescan that needs several nights must still end, and no rule for both was tried.
+
+Of about 2,700 seeds from 3000000 on, six fail, and each has its snapshot in time. 3001388 is of the second kind. 3001566, 3002089, 3002139, 3002590 and 3002716 have a slow link in the night after a dead metadata server; they look like the first kind, and were not traced.
+
 **A wrong start.** The source was first made slow by serving one call at a time. Calls then took up to 7 s, the rolling rescan got as many turns as the stage, and walkers were replaced as stuck in the midst of a batch. That found the first row, but no cap behaves so. It now uses the run's real cap.
