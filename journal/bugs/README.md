@@ -224,7 +224,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [The lead's role went round behind a frozen server](engine/the-lead-went-round.md)
 - [A restart made one machine's lost link look like a dead server](engine/witnesses-of-an-outage-that-was-over.md)
 - [A cap hid that a server was down](engine/a-cap-hid-a-dead-server.md)
-- [Under a cap, a cut-off machine slows the sound ones (open)](engine/a-cut-off-machine-slows-the-others.md)
+- [Under a cap, a cut-off machine slows the sound ones](engine/a-cut-off-machine-slows-the-others.md)
 - [A network narrowed the windows](engine/a-network-narrowed-the-windows.md)
 - [Users of a quick server wait far longer beside a run across a network (open)](engine/users-beside-a-quick-server.md)
 - [A network that stalls leaves servers partly idle (open)](engine/a-network-that-stalls.md)
@@ -513,7 +513,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A closed pipe, and SIGTERM to all](commands/signals-and-pipes.md)
 - [One function runs the site's commands](commands/site-commands.md)
 - [Sources that waited kept a sound one from starting](commands/waiting-sources-kept-their-places.md)
-- [Open: servers that return in turn](commands/servers-that-return-in-turn.md)
+- [Servers that return in turn](commands/servers-that-return-in-turn.md)
 - [The Slurm example on a real Slurm](commands/the-slurm-example.md)
 - [Summaries and `status` tell the truth](commands/true-counts.md)
 - [Two false sentences of `erase` and `diff`](commands/two-false-sentences.md)

@@ -28,6 +28,7 @@ class Job::State {
       : run_(run),
         options_(std::move(options)),
         host_(host),
+        factory_(factory),
         records_(workspace, run),
         reachability_(host),
         clock_(clock),
@@ -42,7 +43,7 @@ class Job::State {
 
   std::optional<Run> run() {
     race({[this] { keepMainWalkers(); }, [this] { election_.serve(); }, [this] { follow(); }, [this] { work(); },
-          [this] { keepDeadline(); }, [this] { watchOwnCalls(); },
+          [this] { keepDeadline(); }, [this] { watchOwnCalls(); }, [this] { trySourceWhenTold(); },
           [this] {
             changed_.await([this] { return status_.stopping; });
             sleepFor(kStopPatience);
@@ -154,6 +155,19 @@ class Job::State {
     }
   }
 
+  // The wait for a server counts once every machine has tried it. Work, or the lead's role, would reach them in turn.
+  void trySourceWhenTold() {
+    for (;; sleepFor(kImpairedFor)) {
+      changed_.await([this] { return is_to_try_; });
+      SegmentCache cache(records_.workspace().store, records_.workspace().sealer);
+      Services services{run_.id, records_.workspace().sealer, cache};
+      try {
+        if (factory_(run_.kind, run_.parameters, services)->findsServerSilent()) reachability_.outages().note();
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): its work will show what is wrong
+      }
+    }
+  }
+
   void follow() {
     while (!ended_) {
       std::unique_ptr<Link> link;
@@ -227,6 +241,7 @@ class Job::State {
       clock_.hear(order.time, order.is_true_time);
       reachability_.outages().obey(order.outages);
       has_tried_ = order.has_tried;
+      if (std::exchange(is_to_try_, order.is_to_try) != order.is_to_try) changed_.notifyAll();
       if (order.last_outage) std::tie(last_outage_, outage_heard_at_) = std::pair(order.last_outage, now());
       // A lead that has not read the ledger yet knows of none.
       if (order.limits && !order.left_ms) deadline_.reset();
@@ -270,6 +285,7 @@ class Job::State {
   Run run_;
   JobOptions options_;
   Host& host_;
+  const ProgramFactory& factory_;
   RunRecords records_;
   Reachability reachability_;
   RunClock& clock_;
@@ -292,6 +308,7 @@ class Job::State {
   Instant outage_heard_at_;
   bool lacks_walkers_ = false;  // for both lanes at once
   bool has_tried_ = false;
+  bool is_to_try_ = false;
   Instant back_off_until_;
   Duration next_back_off_ = kFirstBackOff;
   std::optional<Run> ended_;

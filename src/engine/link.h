@@ -122,6 +122,7 @@ struct LeadOrder {
   Credit background_credit;
   std::vector<WindowShare> background_windows;
   std::vector<CacheHome> homes;  // each is said once
+  bool is_to_try = false;        // many machines have just found the source silent, and its own has not
 
   // What is left to say after this has been sent.
   LeadOrder lasting() const {
@@ -131,7 +132,8 @@ struct LeadOrder {
                    .ended = ended,
                    .outages = outages,
                    .is_cut_off = is_cut_off,
-                   .has_tried = has_tried};
+                   .has_tried = has_tried,
+                   .is_to_try = is_to_try};
     for (size_t i = 0; i < kSlots; ++i) next.slots[i] = {slots[i].thieves, slots[i].quota, slots[i].is_early};
     return next;
   }

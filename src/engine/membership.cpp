@@ -134,6 +134,7 @@ void Membership::hearOfOutages(Member& member) {
     member.order.last_outage = {static_cast<uint64_t>(outages_.present() / 1ms), *ago_ms};
   member.order.is_cut_off = isCutOff(status.machine);
   member.is_witness = silence_met_at_.contains(status.machine);
+  member.order.is_to_try = !member.is_witness && member.order.outages.has_many_witnesses && outages_.isOngoing();
   member.order.has_tried = member.is_witness && othersMayReach(status.machine);
 }
 

@@ -155,6 +155,9 @@ class Program {
   virtual std::string rowOf(const Stage& stage) const { return stage.name; }
   // In each walker. `stage` has no tasks; it and `sink` outlive the worker.
   virtual std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) = 0;
+  // In a job, while other machines find the source silent: whether a server is silent here too, if that can be asked
+  // without any work.
+  virtual bool findsServerSilent() { return false; }
   // On the lead, beside a stage's tasks, and cancelled when they are done. Two may overlap.
   virtual void accompany(const Stage& /*stage*/) {}
   // Once the last stage is committed in the ledger: make the result known. It is

@@ -138,10 +138,7 @@ void TaskRunner::dispatch() {
   while (true) {
     if (failure_) std::rethrow_exception(failure_);
     shareIfAsked();
-    if (!deferred_.empty() && now() >= retry_at_) {
-      queue_.insert(queue_.begin(), deferred_.begin(), deferred_.end());
-      deferred_.clear();
-    }
+    if (!deferred_.empty() && now() >= retry_at_) retryDeferred();
     while (canStart() && chooseNext() && canStart()) startNewest(steps);
     backlog.reset();
     if (!queue_.empty() && hasBacklog()) backlog.emplace(Activity::kBacklog);
@@ -165,6 +162,16 @@ void TaskRunner::dispatch() {
       changed_.wait();
     }
   }
+}
+
+// While another machine may reach the server, one task is enough to learn when this one does. The rest must be at hand
+// for a thief, and would else use up a cap's credit.
+void TaskRunner::retryDeferred() {
+  const bool are_all_due = std::exchange(has_recovered_, false) || !daemon_.outages->summary().others_may_reach;
+  const auto end = are_all_due ? deferred_.end() : deferred_.begin() + 1;
+  queue_.insert(queue_.begin(), std::make_move_iterator(deferred_.begin()), std::make_move_iterator(end));
+  deferred_.erase(deferred_.begin(), end);
+  retry_at_ = now() + kRetryPause;
 }
 
 void TaskRunner::shareIfAsked() {
@@ -347,6 +354,7 @@ void TaskRunner::runTask(Running::iterator entry) {
     dropFailure(*entry);
     if (entry->reported) finished_.push_back(entry->held.number);
     if (entry->has_failed) daemon_.outages->noteRecovery();
+    has_recovered_ |= entry->has_failed && !deferred_.empty();
     unreported_ = true;
   } catch (const Error& error) {
     // A report that has failed is lost, and no later one could stand for it.

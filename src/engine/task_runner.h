@@ -54,6 +54,7 @@ class TaskRunner {
   using Running = std::list<Entry>;
 
   void dispatch();
+  void retryDeferred();
   void shareIfAsked();
   bool shareKnown();
   void handBack();
@@ -111,6 +112,7 @@ class TaskRunner {
   bool unreported_ = false;
   Instant keep_until_;
   Instant retry_at_;
+  bool has_recovered_ = false;  // a task that had failed, since the last retry
   Instant report_at_;
   std::optional<Failure> unreachable_;
   std::exception_ptr failure_;

@@ -13,6 +13,7 @@ struct BackupRequest {
   ViewCommands view;
   RunnerOptions runner;
   LimitOptions limits;
+  bool follows_outage = false;  // the command has had to wait for a server to begin
 };
 
 // Is told what the user may want to hear of.

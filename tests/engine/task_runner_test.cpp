@@ -62,6 +62,8 @@ class Calling final : public Program {
   size_t most_spawned = 0;  // that waited at once
   std::vector<Meter> answered;
   size_t most_at_slow = 0;
+  size_t tries = 0;
+  bool others_may_reach = false;
 
  private:
   struct Caller final : Worker {
@@ -70,6 +72,7 @@ class Calling final : public Program {
     Throttle* throttle() override { return &windows; }
     Meter serverOf(const Task& task) const override { return program.foresees ? meterOf(task) : kByteMeter; }
     void run(const Task& task, Step& step) override {
+      ++program.tries;
       const Meter server = meterOf(task);
       if (server == kSlow && now() < began + program.slow_refuses_for) fail(Fault::kUnavailable, "it is down");
       if (task.kind == kSpawned && now() < began + program.spawned_fail_for) fail(Fault::kUnavailable, "it is down");
@@ -103,6 +106,7 @@ void runInTurn(Calling& program, std::vector<WindowShare> windows) {
     DeafDaemon stream;
     DaemonConnection daemon{FrameStream(stream), SharedBufferPool()};
     daemon.setup.report_interval_ms = 1000;
+    daemon.outages->obey({.others_may_reach = program.others_may_reach});
     daemon.setup.walkers = program.walkers_in_pool;
     TaskRunner runner(daemon, program, services, {});
 
@@ -179,6 +183,16 @@ TEST(TaskRunner, TheWalkersOfAPoolShareTheBoundOnWhatWaitsForAServer) {
     EXPECT_EQ(program.answered.size(), 3 * kTasksOfEach);
     EXPECT_LE(program.most_spawned, 24 * kMiB / walkers / program.spawned_bytes + 2 * program.width) << walkers;
   }
+}
+
+// Each try may spend credit that the other machines need.
+TEST(TaskRunner, WhileOthersMayReachAServerOneTaskFindsOutWhenItIsBack) {
+  Calling program;
+  program.others_may_reach = true;
+  program.slow_refuses_for = 50s;
+  runInTurn(program, {{}, kWide, kWide});
+  EXPECT_EQ(program.answered.size(), 2 * kTasksOfEach);
+  EXPECT_LE(program.tries, 3 * kTasksOfEach + 51);
 }
 
 TEST(TaskRunner, SmallTasksGoOnInALongQueueWhileALargeOneWaitsForItsServer) {

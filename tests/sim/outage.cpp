@@ -13,8 +13,23 @@ constexpr Duration kPatience = 40s;
 // For the work itself, which takes a few seconds, and for the pauses between tries.
 constexpr Duration kSlack = 20s;
 
+// As on a mount, which cannot be asked whether its servers answer.
+class Unasking final : public Program {
+ public:
+  explicit Unasking(std::unique_ptr<Program> backup) : backup_(std::move(backup)) {}
+  Resumption mayResume(ByteView begun, const Stage& stage) override { return backup_->mayResume(begun, stage); }
+  void advance(Stage& stage) override { backup_->advance(stage); }
+  std::unique_ptr<Worker> makeWorker(const Stage& stage, ObjectSink& sink) override {
+    return backup_->makeWorker(stage, sink);
+  }
+  void conclude(const Stage& last) override { backup_->conclude(last); }
+
+ private:
+  std::unique_ptr<Program> backup_;
+};
+
 // A call to the server fails after `delay`. The night may take `extra` longer for that.
-void loseServer(Simulation& simulation, Duration delay = {}, Duration extra = {}) {
+void loseServer(Simulation& simulation, Duration delay = {}, Duration extra = {}, bool is_mount = false) {
   World& world = simulation.world;
   MemoryFilesystem filesystem(world.below(UINT64_MAX), {});
   for (uint64_t left = world.between(10, 60); left > 0; --left) filesystem.change(kGrowingMix);
@@ -31,7 +46,8 @@ void loseServer(Simulation& simulation, Duration delay = {}, Duration extra = {}
     const Run run = simulation.cluster.drive(
         jobs, kBackupKind, encode(parameters), [&](auto& repository, ByteView bytes, auto& services) {
           sources.push_back(makeMemorySource(filesystem));
-          return makeBackup(repository, *sources.back(), decode<BackupParameters>(bytes), services);
+          auto backup = makeBackup(repository, *sources.back(), decode<BackupParameters>(bytes), services);
+          return is_mount ? std::make_unique<Unasking>(std::move(backup)) : std::move(backup);
         });
     return decode<BackupState>(run.result).result.verdict;
   };
@@ -105,16 +121,20 @@ void growComb(MemoryFilesystem& filesystem, int teeth) {
   }
 }
 
+void freezeServer(Simulation& simulation, bool is_mount) {
+  constexpr Duration kTry = 4s;
+  simulation.cluster.machines = static_cast<Node>(simulation.world.between(16, 18));
+  simulation.cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
+  loseServer(simulation, kTry, simulation.cluster.machines * (kTry + kRollCall), is_mount);
+}
+
 }  // namespace
 
 void outageWorkload(Simulation& simulation) { loseServer(simulation); }
 
-void frozenServerWorkload(Simulation& simulation) {
-  constexpr Duration kTry = 4s;
-  simulation.cluster.machines = static_cast<Node>(simulation.world.between(16, 18));
-  simulation.cluster.checkpoint_interval_ms = kDefaultCheckpointInterval / 1ms;
-  loseServer(simulation, kTry, simulation.cluster.machines * (kTry + kRollCall));
-}
+void frozenServerWorkload(Simulation& simulation) { freezeServer(simulation, /*is_mount=*/false); }
+
+void frozenServerOfMountWorkload(Simulation& simulation) { freezeServer(simulation, /*is_mount=*/true); }
 
 void restartThenLostLinkWorkload(Simulation& simulation) {
   World& world = simulation.world;

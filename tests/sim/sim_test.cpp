@@ -104,14 +104,22 @@ TEST(Simulator, ManyMachinesWaitOnceForAServerThatIsDown) { sweep(wideOutageWork
 
 TEST(Simulator, NoMachineLeadsTwiceBehindAFrozenServer) { sweep(frozenServerWorkload, "frozen-server", 2); }
 
-// A known issue: each machine leads once first.
 TEST(Simulator, TheWaitForAFrozenServerDoesNotGrowWithTheMachines) {
-  const bool waited_long = simulate(frozenServerWorkload, 0).seen.contains("long wait");
+  EXPECT_FALSE(simulate(frozenServerWorkload, 0).seen.contains("long wait"));
+}
+
+// A known issue: each machine leads once first.
+TEST(Simulator, TheWaitForAFrozenServerOfAMountDoesNotGrowWithTheMachines) {
+  const bool waited_long = simulate(frozenServerOfMountWorkload, 0).seen.contains("long wait");
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waited_long), "waited_long");
 }
 
 TEST(Simulator, ALostLinkAfterARestartIsNotBlamedOnFiles) {
   EXPECT_TRUE(sweep(restartThenLostLinkWorkload, "restart-lost-link", 3).contains("lost link"));
+}
+
+TEST(Simulator, ALeadThatHasOutwaitedARestartIsNoWitnessOfALostLink) {
+  for (const uint64_t seed : {384, 439, 496}) sweep(restartThenLostLinkWorkload, "restart-lost-link", 1, seed);
 }
 
 TEST(Simulator, NoMachineStandsIdleOnceAServerIsBack) {

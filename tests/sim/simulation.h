@@ -67,6 +67,8 @@ void lostRackWorkload(Simulation& simulation);
 void wideOutageWorkload(Simulation& simulation);
 // Likewise, but each call to the server takes seconds to fail.
 void frozenServerWorkload(Simulation& simulation);
+// The same, where no machine can ask the source about its servers.
+void frozenServerOfMountWorkload(Simulation& simulation);
 // A server restarts, and soon after one machine loses it. The snapshot must be complete.
 void restartThenLostLinkWorkload(Simulation& simulation);
 // Some or all machines lose a server for a while. Within 10 s of its return, each must be at work.

@@ -201,6 +201,10 @@ class MemorySource : public Source {
     return true;
   }
 
+  bool hasSilentServer() override {
+    return (filesystem.metadata_server_down || filesystem.data_server_down) && filesystem.is_down_for_caller();
+  }
+
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
 

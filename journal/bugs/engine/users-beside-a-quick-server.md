@@ -35,11 +35,22 @@ Single runs on an idle machine, two at a time on 16 cores each. Users take a ten
 - **A part of the median base** was not built, since all servers' bases climbed together.
 - **To give way once users are seen** was not built. Users who take a tenth show in no delay. simfs would tell its count of operations, but no real filesystem tells a client that.
 
+## The result
+
+Three runs of the mended benchmark, each beside one of `network` on the machine's other half. That costs the main job some of its time: its CPU seconds were a sixth more than alone.
+
+| | Users' p99, times, at a tenth | At half | |
+|---|---|---|---|
+| Across the network | 1.67 to 1.76 | 1.82, 1.82 and 2.96 | In the last, the run without a backup met no slow spell of the network. |
+| Beside the servers | 10 to 14 | 8.8 to 11 | |
+
+The full run took 1.96, 1.99 and 2.01 floors, the quiet night 1.98 to 2.09, and the night under churn 1.90 to 1.97. A wait of 2.6 ms showed no gain: 2.01 floors alone, and 2.19 on a disturbed host, while near users saw 16 times.
+
 ## What stays open
 
 Users beside the servers are still over the bound, which for them is 1.25 ms. Every setting that kept it left the run at most 0.15 of the servers, where the main job's bound needs about 0.75. A packet's own time and the hosts' add about 0.5 ms that no sounding sees, and a way of 3 ms strays by as much. So an aim that short cannot be steered by delay.
 
-**Cost.** The full run takes about 5% longer. A walker has a second connection to each far metadata server. A server whose greetings wait behind its requests, for lack of CPU, looks like a longer way, and only the ceiling then bounds the queue.
+**Cost.** The full run takes 5 to 10% longer, and is now at its bound. Dips still cost a far run a few percent, and could go where the way steers. A walker has a second connection to each far metadata server. A server whose greetings wait behind its requests, for lack of CPU, looks like a longer way, and only the ceiling then bounds the queue.
 
 **The benchmark.** One process made the users' load and timed it. With 128 requests outstanding, simfs's client holds further ones back for half a round trip. At half load it always did, and far users at a tenth did so only beside a run. Now other processes make the load, and two that take 0.5% each are timed.
 

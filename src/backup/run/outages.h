@@ -44,13 +44,17 @@ class Outages {
   // gets a result of its own and copies of the arguments. Whatever else `body` uses must outlive this.
   template <typename Body, typename Result, typename... Arguments>
   bool call(Wait wait, const Body& body, Result& result, const Arguments&... arguments) {
-    while (true) {
+    for (bool was_silent = false;; was_silent = true) {
       const Instant began = now();
       try {
-        if (!source_.mayHang()) return body(result, arguments...), true;
-        const auto own = std::make_shared<Result>();
-        if (!runApart(wait, [=, ... copies = keep(arguments)] { body(*own, copies...); })) return false;
-        result = std::move(*own);
+        if (source_.mayHang()) {
+          const auto own = std::make_shared<Result>();
+          if (!runApart(wait, [=, ... copies = keep(arguments)] { body(*own, copies...); })) return false;
+          result = std::move(*own);
+        } else {
+          body(result, arguments...);
+        }
+        if (was_silent) clock_->noteRecovery();
         return true;
       } catch (const Error& error) {
         if (error.fault() != Fault::kUnavailable || !restAnswers(now() - began)) throw;

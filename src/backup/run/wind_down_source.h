@@ -35,6 +35,7 @@ class WindDownSource final : public Source {
   void expectHangs() override {
     if (!gone()) real_->expectHangs();
   }
+  bool hasSilentServer() override { return !gone() && real_->hasSilentServer(); }
   void hideLog(bool hidden) { log_hidden_ = hidden; }
 
   const SourceInfo& info() const override { return info_; }

@@ -208,7 +208,8 @@ Exit backUp(Session& session, Options options) {
       BackupParameters& next = options.parameters;
       std::tie(next.full, next.rescan) = std::tie(earlier.full, earlier.rescan);
       completeParameters(session, options);
-      if (std::exchange(has_begun, true)) next.date = earlier.date;
+      options.follows_outage = std::exchange(has_begun, true);
+      if (options.follows_outage) next.date = earlier.date;
       exit = options.dry_run ? tryOut(session, options) : runNight(session, options, output);
     };
     outwaitServers(session, patienceAtStart(options.runner.stop_at), start,

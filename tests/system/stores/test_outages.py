@@ -190,7 +190,6 @@ def test_sources_that_wait_leave_their_places_to_a_sound_one(owned, repo, tmp_pa
 
 
 @hurried
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the night begins with the first server that returns")
 def test_a_night_that_waits_for_its_source_waits_for_the_last_server(owned, repo, hurried_clock):
     source = owned(Simfs, "--files", 20, "--sizes", "tiny", "--mds", 2, "--oss", 1)
     repo.backup(source, *SMALL)
@@ -201,8 +200,8 @@ def test_a_night_that_waits_for_its_source_waits_for_the_last_server(owned, repo
     simfs("up", source.folder)
     simfs("down", source.folder, "mds1")
     backup.process.send_signal(signal.SIGCONT)
-    late = hurried_clock.now() + 600
-    wait_until(lambda: not backup.running() or hurried_clock.now() > late, "ten minutes")
+    late = hurried_clock.now() + 60  # the usual patience is 40 s
+    wait_until(lambda: not backup.running() or hurried_clock.now() > late, "a minute", seconds=180)
     simfs("up", source.folder)
     assert backup.wait(code=None).code == 0
 
