@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view kByPath = "mount_by_path_";
 constexpr std::string_view kImage = "mount_of_image_";
 constexpr std::string_view kStamped = "mount_stamped_";
+constexpr std::string_view kRenumbered = "mount_renumbered_";
 
 void addCounted(const Counters& counters, std::string_view kind, std::vector<uint32_t>& mounts) {
   std::set<uint32_t> all(mounts.begin(), mounts.end());
@@ -31,6 +32,8 @@ void noteKindOfMount(const Capture& capture, Step& step) {
   // A counter's name must outlast its step.
   thread_local std::set<std::string> names;
   if (mount) step.count(*names.insert(fmt::format("{}{}", kind, *mount)).first);
+  if (capture.former_mount != 0)
+    step.count(*names.insert(fmt::format("{}{}", kRenumbered, capture.former_mount)).first);
 }
 
 Lineage kindsOfMounts(const Planner& run) {
@@ -48,6 +51,12 @@ std::vector<uint32_t> stampedMounts(const Planner& run) {
   TableReader objects(run.cache, tableOf(run.stage.tables, kObjectsTable));
   const std::map<uint32_t, ObjectId> present = mountsIn(objects);
   std::erase_if(mounts, [&](uint32_t mount) { return !present.contains(mount); });
+  return mounts;
+}
+
+std::vector<uint32_t> renumberedMounts(const Planner& run) {
+  std::vector<uint32_t> mounts;
+  addCounted(run.stage.counters, kRenumbered, mounts);
   return mounts;
 }
 

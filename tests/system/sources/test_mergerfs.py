@@ -155,6 +155,8 @@ def test_a_crossed_union_that_an_older_release_knew_by_its_last_branch_hides_not
         run("mount", "--bind", inner, union.path / "inner")
         assert night(repo, union.path.parent, "--cross-mounts") == ("complete", 7)
         assert repo("skipped", "latest").stdout == ""
+    repo("forget", "--keep-last", 1)
+    assert len(repo.json("snapshots")) == 1
 
 
 def test_a_union_of_other_disks_is_refused(repo, union):
