@@ -19,6 +19,8 @@ With a deadline and a log without a gap, such a night is now one from the log. I
 | Stop the scan at half of the night | The edits would have only a share, and the scan by id keeps no place. |
 | The rolling rescan, with a share of all | It only compares, and a name that differs begins a real rescan. |
 
+**Cost.** Such a scan goes by the tree, and not by id. On 300,000 files of a quick simfs, it took 4.6 s and read 42 MB of tables, where one without a deadline took 2.3 s and read 25 MB. That is one run on a crowded machine, and the source got as many requests.
+
 **Without a log,** a walk read damaged files as it met them. It now takes only their status, and those that are unchanged wait with the large files. A night from a list follows that before it makes hints of what is damaged or pending.
 
 `NightsThatGain.AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits` and the [seeded deadlines](seeded-deadlines.md) show these. A test of open files that needs a walk with a deadline now changes a rule to get one.

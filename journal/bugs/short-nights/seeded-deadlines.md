@@ -18,6 +18,6 @@
 
 Without a log, a rescan that was cut in a new directory goes on there the next night, with no new look at the rest. `NewData.DelaysNoEditOfTheNextDayWithoutALog` is expected to fail. A new look each night would mend that, but a rescan that needs several nights must still end, and no rule for both was tried.
 
-Of about 2,700 seeds from 3000000 on, six fail, and each has its snapshot in time. 3001388 is of the second kind. 3001566, 3002089, 3002139, 3002590 and 3002716 have a slow link in the night after a dead metadata server; they look like the first kind, and were not traced.
+Of about 3,300 seeds from 3000000 on, eight fail, and each has its snapshot in time. 3001388 is of the second kind. 3001566, 3002089, 3002139, 3002590 and 3002716 have a slow link in the night after a dead metadata server; they look like the first kind, and were not traced. Nor were 3003276 and 3003329.
 
 **A wrong start.** The source was first made slow by serving one call at a time. Calls then took up to 7 s, the rolling rescan got as many turns as the stage, and walkers were replaced as stuck in the midst of a batch. That found the first row, but no cap behaves so. It now uses the run's real cap.
