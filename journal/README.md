@@ -32,7 +32,7 @@ written. The [manual](../docs/README.md) tells how they stand today, and [some w
 - **Browsing and commands:** [browsing](browsing.md), [dump and mount](dump-and-mount.md), [reading large files back](reading-large-files-back.md), [shared mount access](shared-mount-access.md), [a shared mount asks the newest](a-shared-mount-asks-the-newest.md), [answers about directories and sources](answers-about-directories-and-sources.md), [patterns without effect](patterns-without-effect.md), [predicting the stored size](forecast.md), [the start of a night](the-start-of-a-night.md), [counting space](counting-space.md), [one morning command](one-morning-command.md), [a month by the manual](a-month-by-the-manual.md), [features taken out](features-taken-out.md)
 - **Upkeep:** [prune](prune.md), [check in one pass](check-in-one-pass.md), [the pack table](pack-table.md), [graveyards](graveyards.md), [filtered catalogs](filtered-catalogs.md), [erasing beside other runs](erasing-beside-other-runs.md), [copy](copy.md), [a copy distrusts its origin](a-copy-distrusts-its-origin.md), [the vault](vault.md), [locks](lock.md), [a repository for each source](a-repository-for-each-source.md), [copy makes no repository](copy-makes-no-repository.md), [blind places](blind-places.md), [damaged stretches](damaged-stretches.md), [code for old programs](code-for-old-programs.md)
 - **Measurements:** [costs by stage](costs-by-stage.md), [baseline](baseline.md), [figures of 0.2.0](figures-of-0.2.0.md), [figures before 0.5.0](figures-before-0.5.0.md), [of 0.5.0](figures-of-0.5.0.md), [of 0.7.0](figures-of-0.7.0.md), [walk cost](walk-cost.md), [churn cost](churn-cost.md), [restore speed](restore-speed.md), [cost of the fixes](cost-of-the-fixes.md), [scale](scale.md), [the full-size runs](full-size.md), [a week at full size](a-week-at-full-size.md), [peers](peers.md)
-- **Testing:** [simfs state](simfs-state.md), [simfs cost](simfs-cost.md), [judging a run](judging-a-run.md), [testing mounts](testing-mounts.md), [fault check](fault-check.md), [seasons](seasons.md), [storms](storms.md), [the record for 0.7.0](the-record-for-0.7.0.md), [eased checks](eased-checks.md), [promises settled](promises-settled.md), [quicker tests](quicker-tests.md), [a clock for system tests](a-clock-for-system-tests.md), [a gate at checkpoints](a-gate-at-checkpoints.md), [trials for 0.8.0](trials-for-0.8.0.md), [judging closed entries](judging-closed-entries.md), [the manual against itself](the-manual-against-itself.md), [seeded readers of a shared mount](seeded-readers-of-a-shared-mount.md), [a fault at each step](a-fault-at-each-step.md)
+- **Testing:** [simfs state](simfs-state.md), [simfs cost](simfs-cost.md), [judging a run](judging-a-run.md), [testing mounts](testing-mounts.md), [fault check](fault-check.md), [seasons](seasons.md), [storms](storms.md), [the record for 0.7.0](the-record-for-0.7.0.md), [eased checks](eased-checks.md), [promises settled](promises-settled.md), [quicker tests](quicker-tests.md), [a clock for system tests](a-clock-for-system-tests.md), [a gate at checkpoints](a-gate-at-checkpoints.md), [trials for 0.8.0](trials-for-0.8.0.md), [judging closed entries](judging-closed-entries.md), [the manual against itself](the-manual-against-itself.md), [and that of 0.7.0](the-manual-of-0.7.0-against-itself.md), [seeded readers of a shared mount](seeded-readers-of-a-shared-mount.md), [a fault at each step](a-fault-at-each-step.md)
 - **Claims on evidence:** [lineage](lineage.md), [one plan for forget](one-plan-for-forget.md), [what pending owes](what-pending-owes.md), [the saved way](the-saved-way.md), [trails of erasures](trails-of-erasures.md), [sifted pulls](sifted-pulls.md), [vanished projects](vanished-projects.md), [checks that changed for 0.6.0](checks-that-changed-for-0.6.0.md), [the cost of 0.6.0](cost-of-0.6.0.md), [a witness for open rights](a-witness-for-open-rights.md)
 - **Rules in place of guards:** [true rights, and one guard](true-rights-and-one-guard.md), [judges without `closed`](judges-without-closed.md), [all machines map ids alike](all-machines-map-ids-alike.md), [what moves beneath a mount has left](what-moves-beneath-a-mount-has-left.md), [names behind a dead server](bugs/engine/names-behind-a-dead-server.md), [unlisted attributes](unlisted-attributes.md), [limits without a fix](limits-without-a-fix.md), [checks that changed for 0.7.0](checks-that-changed-for-0.7.0.md)
 - **The night at its floor:** [errands](errands.md), [the sweep beside the night](the-sweep-beside-the-night.md), [a second backup for misses](a-second-backup-for-misses.md), [joins plan their reads](joins-plan-their-reads.md), [the end of a first walk](the-end-of-a-first-walk.md), [a run's fixed costs](fixed-costs.md), [the swinging window](the-swinging-window.md), [all of it measured](the-night-measured-for-0.7.0.md), [where the time goes](where-the-time-goes.md), [merges that the run waits for](merges-that-the-run-waits-for.md), [requests of a large night](requests-of-a-large-night.md), [wake ups and idle cores](wake-ups-and-idle-cores.md)

@@ -1,7 +1,7 @@
 # Limits without a fix
 
 A fault may be called a [limit](../docs/limits.md) if two histories answer every call alike, and need different results. For 0.7.0 somebody who had written none of these proofs checked each, by reasoning and against the code.
-One proof was wrong, and is mended here. Several others hold only for the calls that Sheaf can afford. Those are choices, and are listed apart.
+One proof was wrong, and is mended here. Several others hold only for the calls that Sheaf can afford. Those are listed apart, and [count as bugs](the-manual-of-0.7.0-against-itself.md#limits-that-are-bugs) where they lose data, answer wrongly, leak or never end. The row on unread names is newer than that check.
 
 ## Private bytes at an open path
 
