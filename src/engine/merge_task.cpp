@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/layers.h"
+#include "engine/optional_work.h"
 #include "engine/partition.h"
 #include "table/lists.h"
 #include "table/segment_cache.h"
@@ -230,6 +231,8 @@ void runMerge(const Task& task, Step& step, Services& services, ObjectSink& sink
     case Merge::kList:
       if (!spawnCuts(merge, inputs, step, cache)) makeLists(merge, inputs, step, cache, sink);
       return;
+    case Merge::kGiveUp:
+      return step.count(kGivenUpCounter);
   }
   Decoder::malformed();
 }

@@ -17,6 +17,7 @@ struct Merge {
     kRewrite,  // they are segments, and no deeper than the fan-in
     kOpen,     // read their lists, and plan the merge of what those hold
     kList,     // put their segments into new lists
+    kGiveUp,   // engine/optional_work.h
   };
 
   TableId output = 0;
@@ -33,6 +34,7 @@ struct Merge {
   Table wanted;
   std::vector<BlockRun> runs;  // of `inputs`, in a piece that is not to be cut again
   uint64_t whole_work = 0;     // of all that the stage merges of this table
+  bool is_optional = false;
 };
 
 // A table is cut into so many pieces, if its requests allow it. None is larger than this, or twice that in a huge

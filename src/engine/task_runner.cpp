@@ -4,6 +4,7 @@
 
 #include "base/trace.h"
 #include "engine/costs.h"
+#include "engine/optional_work.h"
 #include "engine/timing.h"
 
 namespace sheaf {
@@ -86,8 +87,8 @@ void TaskRunner::obey(WalkerOrder order) {
   fed_ |= order.tasks.size() > 1;
   share_ = order.share;
   output_.worker().windDown(order.limits.wind_down);
-  winding_down_ = order.limits.wind_down != WindDown::kNone;
-  if (winding_down_) ordered_.notifyAll();
+  wind_down_ = order.limits.wind_down;
+  if (wind_down_ != WindDown::kNone) ordered_.notifyAll();
   report_now_ |= order.report_now;
   daemon_.intake.limitTo(order.intake);
   if (Throttle* throttle = output_.worker().throttle()) {
@@ -107,7 +108,7 @@ void TaskRunner::run() {
 
 // It counts looks and not time, so that a process which got no CPU has a chance to take its answers.
 void TaskRunner::leaveIfHeldUp() {
-  ordered_.await([this] { return winding_down_ || output_.worker().isHeldUp(); });
+  ordered_.await([this] { return wind_down_ != WindDown::kNone || output_.worker().isHeldUp(); });
   for (int looks = 0; looks < kLooksAtAHoldUp; looks = output_.worker().isHeldUp() ? looks + 1 : 0)
     sleepFor(kLongestHoldUp / kLooksAtAHoldUp);
   report();
@@ -347,7 +348,9 @@ void TaskRunner::runTask(Running::iterator entry) {
   try {
     if (daemon_.setup.isolating) report(entry->held.number);
     begun = true;
-    std::vector<Task> spawned = output_.run(entry->held.task, entry->held.salvage, &daemon_.tasks_run);
+    const auto stand_in = wind_down_ == WindDown::kAtOnce ? givenUpMerge(entry->held.task) : std::nullopt;
+    std::vector<Task> spawned =
+        output_.run(stand_in ? *stand_in : entry->held.task, entry->held.salvage, &daemon_.tasks_run);
     const size_t waited = waiting_bytes_;
     for (Task& task : spawned) enqueue({{std::exchange(next_number_, next_number_ + 2), std::move(task)}});
     if (waiting_bytes_ - waited > bytes) spawning_kinds_.set(entry->held.task.kind);

@@ -105,7 +105,7 @@ class TaskRunner {
   size_t sending_bytes_ = 0;
 
   bool share_ = false;
-  bool winding_down_ = false;
+  WindDown wind_down_ = WindDown::kNone;
   bool fed_ = false;  // it has had a queue since it last ran dry
   bool running_dry_ = false;
   bool report_now_ = false;

@@ -45,6 +45,7 @@ class Night final : public Program {
   void beginWindDown() { plan_.begin = 0; }
   void closeNow() { plan_.begin = plan_.hurry = 0; }
 
+  std::function<void()> before_stage = [] {};
   std::function<void()> after_stage = [] {};
   Counters counters;
   bool opened = false;
@@ -73,6 +74,7 @@ class Night final : public Program {
     worker_ = worker.get();
     opened = true;
     row = decode<BackupState>(stage.state).cursor.row;
+    before_stage();
     tell();
     return worker;
   }

@@ -6,6 +6,8 @@
 #include "backup/rolling/sweep.h"
 #include "base/retry.h"
 #include "browse/projects.h"
+#include "engine/local.h"
+#include "engine/optional_work.h"
 #include "support/misses.h"
 
 namespace sheaf {
@@ -463,6 +465,67 @@ TEST(Rolling, ALargeDirectoryCostsNoStageOfItsOwn) {
       EXPECT_EQ(counter(night.counters, kFindingsLeftCounter), 0);
       EXPECT_EQ(site.repository.load(night.info).facts.oldest_review->seconds, night.info.started.seconds);
       unlogged(filesystem, [&] { filesystem.exchange({directory, "22"}, {directory, "23"}); });
+      sleepFor(1h);
+      EXPECT_EQ(saveAll(site).info.mode, BackupMode::kRescan);
+    });
+  }
+}
+
+// The cache is small, as a real one is beside the tables of a huge directory.
+TEST(Rolling, TheChangesOfALargeDirectoryAreReadOnceForAllItsFindings) {
+  constexpr size_t kNames = 24000;
+  constexpr size_t kNameBytes = 240;
+  const SmallSweeps shape(0);
+  sweepShape().most_names = 512;
+  onSite(1, {.page_entries = 256}, [](MemorySite& site, MemoryFilesystem& filesystem) {
+    site.parameters.rescan_seconds = kHour;
+    const ObjectId directory = makeFiles(filesystem, {kRoot, "large"}, 0);
+    std::vector<Bytes> names(kNames);
+    for (Bytes& name : names) {
+      while (name.size() < kNameBytes) name += randomName();
+      filesystem.make({directory, name}, FileType::kFifo);
+    }
+    ForwardingProgram().run(site);
+    for (const Bytes& name : names | std::views::take(kNames / 2)) filesystem.remove({directory, name});
+    sleepFor(1h);
+    const std::unique_ptr<Source> source = makeMemorySource(filesystem);
+    SegmentCache cache(*site.store, site.repository.sealer(), kMiB);
+    Services services{randomName(), site.repository.sealer(), cache};
+    Costs costs;
+    const Stage last =
+        runLocally(*makeBackup(site.repository, *source, site.parameters, services), {}, services, *site.store, &costs);
+    EXPECT_EQ(counter(last.counters, kFindingsLeftCounter), 0);
+    const uint64_t striking = costOf(costs, "sweep/strike").traffic.bytes_read;
+    EXPECT_GT(striking, 0);
+    EXPECT_LT(striking + costOf(costs, "sweep/hash").traffic.bytes_read, 3 * kNames / 2 * kNameBytes);
+  });
+}
+
+TEST(Rolling, JudgingTheSweepGivesWayToTheDeadlineAndLeavesItsShareDue) {
+  for (const std::string_view last_row : {"sweep/read", "sweep/hash", "sweep/strike"}) {
+    SCOPED_TRACE(last_row);
+    const SmallSweeps shape(0);
+    sweepShape().most_names = 16;
+    onSite(1, {}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      site.parameters.rescan_seconds = 24 * kHour;
+      const ObjectId directory = makeFiles(filesystem, {kRoot, "large"}, 60);
+      const SnapshotInfo first = backUp(site).info;
+      for (int i = 0; i < 30; ++i) filesystem.remove({directory, std::to_string(i)});
+      unlogged(filesystem, [&] { filesystem.make({directory, "unlogged"}, FileType::kRegular); });
+      sleepFor(23h);
+      Night night(site, {.begin = 1'000'000});
+      night.before_stage = [&] {
+        if (night.row == "seal/audit") filesystem.chgrp(directory);
+        if (night.row == last_row) night.closeNow();
+      };
+      const SnapshotInfo info = night.run([] {});
+      EXPECT_GT(counter(night.counters, kGivenUpCounter), 0);
+      EXPECT_EQ(counter(night.counters, kFindingsLeftCounter), 0);
+      EXPECT_EQ(info.verdict, Verdict::kComplete);
+      const Snapshot snapshot = site.repository.load(info);
+      EXPECT_TRUE(readHandover(snapshot).share_was_cut);
+      for (const RescanSchedule::Stretch& stretch : readHandover(snapshot).rescan_schedule.stretches)
+        EXPECT_EQ(stretch.looked.seconds, first.started.seconds);
       sleepFor(1h);
       EXPECT_EQ(saveAll(site).info.mode, BackupMode::kRescan);
     });

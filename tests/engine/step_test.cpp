@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/driver.h"
+#include "engine/merge_task.h"
+#include "engine/optional_work.h"
 #include "engine/output.h"
 #include "store/store.h"
 
@@ -46,6 +48,24 @@ TEST(Step, HoldsFewOfATasksRowsAndTheyCountOnlyIfItEnds) {
     uint64_t rows = 0;
     for (Cursor cursor = reader.scan({}); cursor.row(); cursor.next()) ++rows;
     EXPECT_EQ(rows, kWrittenRows);
+  });
+}
+
+TEST(Step, OnlyAnOptionalMergeIsGivenUpAndThatIsCounted) {
+  runFibers(*makeVirtualDriver(1), [] {
+    Stage stage{.tasks = {makeTask(kMergeKind, Merge{}), Task{}}};
+    EXPECT_FALSE(givenUpMerge(stage.tasks[0]));
+    makeMergesOptional(stage);
+    EXPECT_FALSE(givenUpMerge(stage.tasks[1]));
+    const std::unique_ptr<Store> store = makeMemoryStore();
+    Sealer sealer{{Bytes(32, 'k')}};
+    SegmentCache cache(*store, sealer);
+    Services services{randomName(), sealer, cache};
+    WritesMuch program;
+    SharedBufferPool buffers;
+    Output output(program, {}, services, buffers);
+    output.run(givenUpMerge(stage.tasks[0]).value());
+    EXPECT_EQ(counter(output.seal().counters, kGivenUpCounter), 1);
   });
 }
 

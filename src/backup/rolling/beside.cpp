@@ -9,6 +9,7 @@
 #include "backup/rolling/large_directories.h"
 #include "backup/rolling/rolling.h"
 #include "backup/rolling/sweep.h"
+#include "engine/optional_work.h"
 
 namespace sheaf {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 // Each table is read once, but every task asks the store for every layer. So only few tasks can afford many layers.
 constexpr size_t kDeepestForStriking = 64;
 constexpr uint64_t kFewFindings = 262144;
+constexpr std::array<TableId, 6> kJudgedTables{kFindingsTable,   kSweptNames,   kRefreshedObjects,
+                                               kRefreshedPlaces, kDirtyObjects, kDirtyPlaces};
 
 Partitioning striking(size_t width) { return {BackupTask::kStrikeFindings, 8192, kIdBytes, shareOf(width, 4)}; }
 
@@ -142,8 +145,8 @@ void readSinceFirstCut(Planner& run) {
   }
 }
 
-void endReadingSinceFirstCut(Planner& run) {
-  if (run.added(kGapsCounter) > 0) giveUpSweep(run);
+void giveUpSweepIfNotWhole(Planner& run) {
+  if (run.added(kGapsCounter) > 0 || run.added(kGivenUpCounter) > 0) giveUpSweep(run);
 }
 
 // Planner::merge() would take sealed tables along.
@@ -151,9 +154,10 @@ void mergeForStriking(Planner& run) {
   const Tables& tables = run.stage.tables;
   const bool are_few =
       rowCount(tableOf(tables, kFindingsTable)) + rowCount(tableOf(tables, kSweptNames)) <= kFewFindings;
-  for (const TableId id :
-       {kFindingsTable, kSweptNames, kRefreshedObjects, kRefreshedPlaces, kDirtyObjects, kDirtyPlaces})
+  const bool gives_way = givesWayToDeadline(run.stage, run.state);
+  for (const TableId id : kJudgedTables)
     planMerges(run.stage, {id}, are_few ? kDeepestForStriking : inputDepth(run.cache, tableOf(tables, id)));
+  if (gives_way) makeMergesOptional(run.stage);
 }
 
 void planStriking(Planner& run) {
@@ -165,7 +169,9 @@ void planStriking(Planner& run) {
 void endSweepBeside(Planner& run) {
   RollingState& state = run.state.rolling;
   if (state.beside.empty()) return;
-  const LeftOfShare left = takeLeftOfShare(run);
+  LeftOfShare left = takeLeftOfShare(run);
+  // The findings that are left stand, and any stretch may have more.
+  if (run.added(kGivenUpCounter) > 0) left.unread.insert(state.beside.begin(), state.beside.end());
   recordShare(run, std::exchange(state.beside, {}), left);
   state.was_cut = !left.unread.empty() && isWindingDown(run);
   if (!left.with_findings.empty()) {
@@ -178,9 +184,19 @@ void endSweepBeside(Planner& run) {
   giveUpSweep(run);
 }
 
+bool givesWayToDeadline(const Stage& stage, const BackupState& state) {
+  if (!state.during(kSweepEnd) || state.rolling.beside.empty() || state.catch_up.to_check.empty()) return false;
+  uint64_t work = 0;
+  for (const TableId id : kJudgedTables)
+    work += rowCount(tableOf(stage.tables, id)) + rowCount(tableOf(stage.tables, inputOf(id)));
+  for (const Stretch& records : stretchesBetween(state.catch_up.first, state.catch_up.to_check.back()))
+    work += records.to - records.from;
+  return work > sweepShape().most_names / 4;
+}
+
 void giveUpSweep(Planner& run) {
   RollingState& state = run.state.rolling;
-  state.was_cut |= !state.beside.empty() && isWindingDown(run);
+  state.was_cut |= !state.beside.empty() && (isWindingDown(run) || run.added(kGivenUpCounter) > 0);
   state.beside.clear();
   run.stage.background_tasks = BackgroundTasks::kNone;
   for (const TableId id : {kFindingsTable, kSweptNames, kRefreshedObjects, kRefreshedPlaces})

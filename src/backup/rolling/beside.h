@@ -19,10 +19,14 @@ void giveUpSweepIfCutShort(Planner& run);
 void giveUpSweepIfInVain(Planner& run);
 bool hasFindings(Planner& run);
 void readSinceFirstCut(Planner& run);
-void endReadingSinceFirstCut(Planner& run);
+void giveUpSweepIfNotWhole(Planner& run);
 void mergeForStriking(Planner& run);
 void planStriking(Planner& run);
 void endSweepBeside(Planner& run);
+
+// Whether the stage's tasks are given up once the run must close at once (engine/optional_work.h). Those between the
+// seal and the last checks are, unless all of them together have less to do than a stage costs by itself.
+bool givesWayToDeadline(const Stage& stage, const BackupState& state);
 
 // The share stays due.
 void giveUpSweep(Planner& run);

@@ -19,7 +19,13 @@ constexpr size_t kTasksAtOnce = 16;
 
 // A row of kSweptNames has the directory's id, the bucket, this, and a hash of its value, which is a series of hashes.
 // A row with the id alone says that not all of those are there. Its value is a Finding::Names.
-enum Side : uint8_t { kSaved, kStubs, kListed, kSides };
+enum Side : uint8_t { kSaved, kStubs, kListed, kLogged, kSides };
+
+// Of the catalog's names, or of a table of places.
+struct SavedRange {
+  TableId table = kNamesTable;
+  KeyRange keys;
+};
 
 struct CookieRange {
   ObjectId directory;
@@ -27,8 +33,10 @@ struct CookieRange {
   uint64_t to = kLastCookie;
 };
 
-Partitioning hashingSaved(size_t width) {
-  return {BackupTask::kHashSavedNames, sweepShape().most_names, 0, shareOf(width, kTasksAtOnce)};
+Partitioning hashingSaved(TableId table, size_t width) {
+  Partitioning how{BackupTask::kHashSavedNames, sweepShape().most_names, 0, shareOf(width, kTasksAtOnce)};
+  how.state = [table](const KeyRange& part) { return encode(SavedRange{table, part}); };
+  return how;
 }
 
 Partitioning strikingNames(size_t width) {
@@ -82,10 +90,10 @@ bool leavesUnhashed(Walk& walk, ObjectId directory, Step& step) {
   return true;
 }
 
-void hashSaved(Walk& walk, const KeyRange& range, Step& step) {
+void hashCatalogNames(Walk& walk, const KeyRange& range, Step& step) {
   const ObjectId directory = keyId(range.from);
   if (leavesUnhashed(walk, directory, step)) return;
-  if (spawnPartitions(walk.catalog.names, range, hashingSaved(walk.source.info().width), step)) return;
+  if (spawnPartitions(walk.catalog.names, range, hashingSaved(kNamesTable, walk.source.info().width), step)) return;
   Buckets saved(directory, kSaved);
   Buckets stubs(directory, kStubs);
   for (Cursor rows = scanOnce(walk, kNamesTable, range); rows.row(); rows.next()) {
@@ -95,6 +103,31 @@ void hashSaved(Walk& walk, const KeyRange& range, Step& step) {
   }
   saved.drain(step);
   stubs.drain(step);
+}
+
+void hashLoggedNames(Walk& walk, const SavedRange& range, Step& step) {
+  TableReader& table = walk.table(range.table);
+  if (spawnPartitions(table, range.keys, hashingSaved(range.table, walk.source.info().width), step)) return;
+  Cursor hashes = walk.table(kSweptNames).scan({range.keys.from.substr(0, kIdBytes), {}});
+  for (Cursor places = table.scan(range.keys); places.row();) {
+    const Bytes prefix(places.row()->key.substr(0, kIdBytes));
+    hashes.seek(prefix);
+    if (!hashes.row()) return;
+    if (!hashes.row()->key.starts_with(prefix)) {
+      places.seek(hashes.row()->key.substr(0, kIdBytes));
+      continue;
+    }
+    Buckets logged(keyId(prefix), kLogged);
+    for (; places.row() && places.row()->key.starts_with(prefix); places.next()) {
+      const uint64_t name = hashOfBytes(parsePlaceKey(places.row()->key).first.name);
+      logged.add(name, name);
+    }
+    logged.drain(step);
+  }
+}
+
+void hashSaved(Walk& walk, const SavedRange& range, Step& step) {
+  range.table == kNamesTable ? hashCatalogNames(walk, range.keys, step) : hashLoggedNames(walk, range, step);
 }
 
 void spawnHashingListed(const Walk& walk, const CookieRange& part, Step& step) {
@@ -168,44 +201,27 @@ void salvageListed(Walk& /*walk*/, const CookieRange& part, Step& step) {
   breakOff(part.directory, Finding::kUnlisted, step);
 }
 
-// What a bucket's hashes tell of a name.
-uint64_t nameInBucket(uint64_t bucket, uint64_t hash) { return (hash & ~uint64_t{UINT32_MAX}) | bucket; }
-
-// Moves the cursor past one bucket, and adds the nameInBucket() of those that differ.
-void compareBucket(Cursor& rows, std::vector<uint64_t>& differing) {
+// Moves the cursor past one bucket. True if a name in it differs, and no record mentions that.
+bool hasUnloggedDifference(Cursor& rows) {
+  const auto nameOf = [](uint64_t hash) { return hash & ~uint64_t{UINT32_MAX}; };
   const Bytes prefix(rows.row()->key.substr(0, kBucketKeyBytes));
-  const uint64_t bucket = Decoder(ByteView(prefix).substr(kIdBytes)).fixed32();
   std::array<std::vector<uint64_t>, kSides> sides;
   for (; rows.row() && rows.row()->key.starts_with(prefix); rows.next()) {
     std::vector<uint64_t>& side = sides.at(rows.row()->key.at(kBucketKeyBytes));
     for (Decoder hashes(rows.row()->value); !hashes.done();) side.push_back(hashes.fixed64());
   }
-  for (uint64_t& stub : sides[kStubs]) stub = nameInBucket(bucket, stub);
   for (std::vector<uint64_t>& side : sides) {
     std::ranges::sort(side);
     side.erase(std::ranges::unique(side).begin(), side.end());
   }
-  std::erase_if(sides[kListed],
-                [&](uint64_t entry) { return std::ranges::binary_search(sides[kStubs], nameInBucket(bucket, entry)); });
-  std::vector<uint64_t> entries;
-  std::ranges::set_symmetric_difference(sides[kSaved], sides[kListed], std::back_inserter(entries));
-  for (const uint64_t entry : entries) differing.push_back(nameInBucket(bucket, entry));
+  const auto has = [&](Side side, uint64_t entry) {
+    return std::ranges::binary_search(sides[side], nameOf(entry), {}, nameOf);
+  };
+  std::erase_if(sides[kListed], std::bind_front(has, kStubs));
+  std::vector<uint64_t> differing;
+  std::ranges::set_symmetric_difference(sides[kSaved], sides[kListed], std::back_inserter(differing));
   yieldIfBusy();
-}
-
-// Whether this night has taken each of those names from the logs, or the next will.
-bool areLogged(Walk& walk, ObjectId directory, std::vector<uint64_t> names) {
-  std::ranges::sort(names);
-  names.erase(std::ranges::unique(names).begin(), names.end());
-  std::vector<bool> is_logged(names.size());
-  for (const TableId table : {kRefreshedPlaces, kDirtyPlaces}) {
-    for (Cursor rows = walk.table(table).scan(prefixRange(idKey(directory))); rows.row(); rows.next()) {
-      const uint64_t hash = hashOfBytes(parsePlaceKey(rows.row()->key).first.name);
-      const auto found = std::ranges::equal_range(names, nameInBucket(hash % kBuckets, hash));
-      if (!found.empty()) is_logged[found.begin() - names.begin()] = true;
-    }
-  }
-  return std::ranges::count(is_logged, false) == 0;
+  return !std::ranges::all_of(differing, std::bind_front(has, kLogged));
 }
 
 void strikeNames(Walk& walk, const KeyRange& range, Step& step) {
@@ -217,9 +233,13 @@ void strikeNames(Walk& walk, const KeyRange& range, Step& step) {
     const bool is_whole = !hashes.get(prefix);
     Finding finding{id, FileType::kDirectory};
     if (rows.row()->key == prefix) finding.names = decode<Finding::Names>(rows.row()->value);
-    std::vector<uint64_t> differing;
-    while (rows.row() && rows.row()->key.starts_with(prefix)) is_whole ? compareBucket(rows, differing) : rows.next();
-    if (!differing.empty() && !areLogged(walk, id, std::move(differing))) finding.names = Finding::kTooMany;
+    while (rows.row() && rows.row()->key.starts_with(prefix)) {
+      if (!is_whole) {
+        rows.next();
+      } else if (hasUnloggedDifference(rows)) {
+        finding.names = Finding::kTooMany;
+      }
+    }
     if (finding.isEmpty() || !isReviewable(walk, id)) continue;
     step.put(kFindingsTable, prefix, encode(finding));
     step.count(kFindingsLeftCounter);
@@ -229,9 +249,13 @@ void strikeNames(Walk& walk, const KeyRange& range, Step& step) {
 }  // namespace
 
 void spawnHashingNames(Walk& walk, ObjectId directory, Step& step) {
-  const Partitioning how = hashingSaved(walk.source.info().width);
-  step.spawn(makeTask(how.kind.value, prefixRange(idKey(directory)), how.weight));
+  const Partitioning how = hashingSaved(kNamesTable, walk.source.info().width);
+  step.spawn(Task{how.kind.value, how.weight, how.state(prefixRange(idKey(directory)))});
   spawnHashingListed(walk, {directory}, step);
+}
+
+void planHashingLoggedNames(Planner& run) {
+  for (const TableId table : {kRefreshedPlaces, kDirtyPlaces}) run.partition(table, hashingSaved(table, run.width));
 }
 
 void planStrikingNames(Planner& run) {
