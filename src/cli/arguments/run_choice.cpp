@@ -3,6 +3,8 @@
 #include <filesystem>
 
 #include "base/retry.h"
+#include "cli/arguments/source_name.h"
+#include "cli/output/output.h"
 #include "engine/resume_points.h"
 #include "runner/backup_run.h"
 #include "upkeep/writing.h"
@@ -10,10 +12,30 @@
 namespace sheaf {
 namespace {
 
-[[noreturn]] void failSeveral(const std::vector<Run>& runs) {
+std::string namesOf(const std::vector<Run>& runs) {
   std::string names;
   for (const Run& run : runs) names += " " + run.name;
-  fail(Fault::kUsage, "several runs are open; name one of:{}", names);
+  return names;
+}
+
+[[noreturn]] void failSeveral(const std::vector<Run>& runs) {
+  fail(Fault::kUsage, "several runs are open; name one of:{}", namesOf(runs));
+}
+
+// Empty unless it is a location. A bare word is a name, even if a directory has it.
+std::string locationMeantBy(const std::string& text) {
+  std::string location;
+  if (!couldBeName(text)) tolerate(Fault::kUsage, [&] { location = resolvedLocation(text); });
+  return location;
+}
+
+// Empty unless it is a backup whose parameters can be read.
+std::string sourceLocationOf(Workspace& workspace, const Run& run) {
+  std::string location;
+  if (run.kind != kBackupKind || !run.legible()) return location;
+  const auto read = [&] { location = decode<BackupParameters>(withParameters(workspace, run).parameters).location; };
+  tolerate(Fault::kDamaged, [&] { tolerate(Fault::kNotFound, read); });
+  return location;
 }
 
 }  // namespace
@@ -30,12 +52,20 @@ std::vector<std::unique_ptr<Runner>> RunChoice::places(Session& session) const {
 }
 
 bool RunChoice::names(const Run& run) const {
-  return name.empty() || run.name == name || run.name == backupRunName(name) || run.id == name;
+  if (name.empty() || run.name == name || run.name == backupRunName(name) || run.id == name) return true;
+  const std::string location = locationMeantBy(name);
+  return !location.empty() && run.name == backupRunName(defaultName(location));
+}
+
+bool RunChoice::namesSourceAt(const std::string& location) const {
+  return !location.empty() && location == locationMeantBy(name);
 }
 
 std::vector<Run> RunChoice::all(Workspace& workspace) const {
   std::vector<Run> runs = listRuns(workspace);
-  std::erase_if(runs, [this](const Run& run) { return !run.live() || !names(run); });
+  std::erase_if(runs, [&](const Run& run) {
+    return !run.live() || !(names(run) || (!couldBeName(name) && namesSourceAt(sourceLocationOf(workspace, run))));
+  });
   return runs;
 }
 
@@ -54,12 +84,19 @@ std::optional<Run> RunChoice::find(Workspace& workspace) const {
 
 Run RunChoice::require(Workspace& workspace, std::string_view advice) const {
   std::optional<Run> run = find(workspace);
-  if (!run) fail(Fault::kNotFound, "no run is open{}", advice);
+  if (!run) fail(Fault::kNotFound, "{}{}", describeNone(workspace), advice);
   return std::move(*run);
 }
 
+std::string RunChoice::describeNone(Workspace& workspace) const {
+  if (name.empty()) return "no run is open";
+  const std::vector<Run> others = RunChoice{}.all(workspace);
+  return fmt::format("no run is open for {}{}", sheaf::quoted(name),
+                     others.empty() ? "" : fmt::format(" (open are:{})", namesOf(others)));
+}
+
 void addRunChoice(CLI::App& app, RunChoice& choice) {
-  app.add_option("run", choice.name, "The run or its source, where several are open");
+  app.add_option("run", choice.name, "The run, or its source's name or location, where several are open");
   app.add_option("--scratch", choice.runner.scratch, "The --scratch that the run was given, if any")
       ->type_name("LOCATION");
 }
@@ -78,7 +115,7 @@ Action onChosenRun(CLI::App& app, const std::function<Exit(Session&, Runner&, co
     if (places.size() == 1 || command == "join") return act(session, shared, *choice);
     const std::vector<Run> own = choice->all(places.back()->workspace());
     std::vector<Run> runs = choice->all(shared.workspace());
-    if (runs.empty()) return act(session, *places.back(), *choice);
+    if (runs.empty()) return act(session, own.empty() ? shared : *places.back(), *choice);
     // The repository's run is meant, but to give up the wrong one would lose its work.
     runs.insert(runs.end(), own.begin(), own.end());
     if (!own.empty() && command == "abort") failSeveral(runs);

@@ -256,7 +256,8 @@ void printSources(Session& session, const RunChoice& choice, const std::vector<S
   for (const SourceStanding& standing : sourceStandings(session.repository(), session.expectedSources())) {
     const std::string run_name = backupRunName(standing.name);
     const auto isItsRun = [&](const Status& status) { return status.run.name == run_name; };
-    if (!choice.names({.name = run_name}) && std::ranges::none_of(runs, isItsRun)) continue;
+    const bool is_at = standing.newest && choice.namesSourceAt(standing.newest->location);
+    if (!is_at && !choice.names({.name = run_name}) && std::ranges::none_of(runs, isItsRun)) continue;
     printStanding(standing, projectsOf(session.repository(), standing), session.json);
     const auto hasStopped = [&](const Status& status) { return isItsRun(status) && !status.running; };
     if (standing.failure && !session.json && std::ranges::any_of(runs, hasStopped))
@@ -303,7 +304,8 @@ Exit status(Session& session, const RunChoice& choice) {
   std::ranges::for_each(found, session.json ? printAsJson : printAsText);
   if (found.empty() && session.json) printJson({{"type", "status"}, {"verdict", nullptr}, {"run", nullptr}});
   const bool has_forgotten = warnOfForgottenRuns(places.front()->workspace(), choice);
-  if (found.empty() && !has_forgotten && !session.json) fmt::print("no run is open\n");
+  if (found.empty() && !has_forgotten && !session.json)
+    fmt::print("{}\n", choice.describeNone(places.front()->workspace()));
   // The runs of a scratch place need no ledger.
   if (!choice.runner.scratch.empty()) return Exit::kComplete;
   printSources(session, choice, found);

@@ -55,6 +55,20 @@ def test_join_without_a_run_says_so(repo):
     assert "no run is open" in repo("join", code=1).stderr
 
 
+@pytest.mark.parametrize("name", [(), ("--name", "other")])
+def test_a_run_is_known_by_the_location_of_its_source(repo, source, tmp_path, name):
+    (tmp_path / "tree").mkdir()
+    for number in range(100):
+        (tmp_path / "tree" / str(number)).touch()
+    for location in (source, tmp_path / "tree"):
+        repo.backup(location, *SMALL, *name, "--max-ops", 10, "--stop-at", "0s", code=4)
+        run_id = repo.json("status")[0]["run"]
+        assert run_id and repo.json("status", f"{location}/")[0]["run"] == run_id
+        assert "open are: backup-" in repo("status", "mistyped").stdout
+        assert "open are: backup-" in repo("abort", tmp_path, code=1).stderr
+        assert repo.json("abort", location)[0]["run"] == run_id
+
+
 def test_interrupted_run_resumes_without_reading_saved_files_again(repo, source):
     backup, _ = start_slow(repo, source)
     backup.process.send_signal(signal.SIGINT)
