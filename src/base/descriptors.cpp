@@ -5,11 +5,13 @@
 
 namespace sheaf {
 
-// The kernel always gives out the lowest free number.
-bool areDescriptorsShort() {
+size_t descriptorLimit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  return ::fcntl(static_cast<int>(limit.rlim_cur / 2), F_GETFD) != -1;
+  return limit.rlim_cur;
 }
+
+// The kernel always gives out the lowest free number.
+bool areDescriptorsShort() { return ::fcntl(static_cast<int>(descriptorLimit() / 2), F_GETFD) != -1; }
 
 }  // namespace sheaf

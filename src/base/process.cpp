@@ -13,6 +13,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
 #include <csignal>
 #include <system_error>
@@ -34,6 +35,10 @@ constexpr int kSocketBufferBytes = 4 * kMiB;
 constexpr int kLargestHeapBlock = 32 * kMiB;
 constexpr int kMostSpareHeap = 64 * kMiB;
 constexpr rlim_t kSpareDescriptors = 32;
+// A job's second walker may be the only one for its background tasks, and the job has by then opened most of its own.
+constexpr rlim_t kSpareBesideSecondChild = 12;
+
+std::atomic<size_t> children = 0;
 
 // Killed children that no thread could be started to wait for. Each holds a process id until it is reaped.
 std::vector<pid_t>& unreaped() {
@@ -45,7 +50,7 @@ std::vector<pid_t>& unreaped() {
 void requireSpareDescriptors(const Descriptor& newest) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
-  if (newest.get() + kSpareDescriptors <= files.rlim_cur) return;
+  if (newest.get() + (children == 1 ? kSpareBesideSecondChild : kSpareDescriptors) <= files.rlim_cur) return;
   fail(Fault::kUnavailable, "cannot start a process: {} file descriptors are too few (see `ulimit -Hn`)",
        files.rlim_cur);
 }
@@ -64,8 +69,11 @@ std::vector<char*> environmentOfChild() {
 class ChildProcess : public Process {
  public:
   ChildProcess(pid_t pid, Descriptor socket, Descriptor memory)
-      : pid_(pid), stream_(socketStream(std::move(socket))), memory_(std::move(memory)) {}
+      : pid_(pid), stream_(socketStream(std::move(socket))), memory_(std::move(memory)) {
+    ++children;
+  }
   ~ChildProcess() override {
+    --children;
     if (pid_ == 0) return;
     kill(pid_, SIGKILL);
     // A process that hangs in the kernel dies only when its call returns, so nobody waits for it.

@@ -104,9 +104,11 @@ class Job::State {
     while (true) {
       race({[this] { main_.pool().run(); },
             [&] {
-              for (Duration waited{}; waited < kPatienceForAWalker; waited = isInTheWay() ? waited + kHeartbeat : 0s) {
+              for (Duration waited{}; waited < kPatienceForAWalker;) {
                 changed_.await([this] { return !background_tasks_.idle(); });
                 sleepFor(kHeartbeat);
+                // Jobs that all lack such a walker steal the tasks from each other, so a loss of those ends no wait.
+                if (!background_tasks_.idle()) waited = isInTheWay() ? waited + kHeartbeat : 0s;
               }
             }});
       lacks_walkers_ = true;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "backup/run/parameters.h"
+#include "base/descriptors.h"
 #include "base/retry.h"
 #include "base/shared_memory.h"
 #include "base/trace.h"
@@ -85,9 +86,18 @@ class ProcessHost : public Host {
   }
 
  private:
+  // A walker takes two descriptors. The connections to an object store come later, and must still find theirs.
+  void requireRoomBesideConnections() const {
+    constexpr size_t kDescriptorsOfJob = 64;
+    if (!site_of_cache_ || walkers_ < 2 || kDescriptorsOfJob + 4 * walkers_ < descriptorLimit()) return;
+    fail(Fault::kUnavailable, "cannot start a process: {} file descriptors are too few (see `ulimit -Hn`)",
+         descriptorLimit());
+  }
+
   std::unique_ptr<Process> awaitProcess() {
     for (Duration waited{};;) {
       try {
+        requireRoomBesideConnections();
         return spawnSelf({"walker", launch_.options.name}, makeSharedMemory());
       } catch (const Error& error) {
         if (error.fault() != Fault::kUnavailable) throw;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/descriptors.h"
 #include "base/host_names.h"
 #include "base/retry.h"
 #include "store/http/proxy.h"
@@ -17,6 +18,10 @@ namespace {
 
 constexpr auto kMaxRequests = static_cast<size_t>(RequestWindow::kLargest);
 constexpr size_t kMinIdleConnections = 8;
+// A connection takes three descriptors, a job has up to four services, and its ledger, links and walkers need some too.
+constexpr size_t kLimitPerConnection = 16;
+constexpr size_t kDescriptorsOfOthers = 48;
+constexpr size_t kNeededConnections = 3;
 // A request returns to its fiber this often, to be watched and perhaps cancelled.
 constexpr Duration kSlice = 50ms;
 
@@ -220,8 +225,20 @@ HttpService::Endpoint& HttpService::choose(const HttpRequest& request, const End
   return *best;
 }
 
+size_t HttpService::mostConnections() {
+  const size_t spare = std::max(descriptorLimit(), kDescriptorsOfOthers) - kDescriptorsOfOthers;
+  return std::max(spare / kLimitPerConnection, kNeededConnections);
+}
+
+size_t HttpService::countConnections() const {
+  size_t count = 0;
+  for (const Endpoint& endpoint : endpoints_) count += endpoint.busy + endpoint.idle.size();
+  return count;
+}
+
 HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& longest_quiet) {
   const HttpRequest& request = call.request;
+  const Budget::Lease turn = exchanges_.take();
   if (endpoint.idle.empty()) endpoint.idle.push_back(std::make_unique<HttpConnection>(options_.connection));
   std::unique_ptr<HttpConnection> connection = std::move(endpoint.idle.back());
   endpoint.idle.pop_back();
@@ -275,7 +292,8 @@ HttpResponse HttpService::exchange(Endpoint& endpoint, Call& call, Duration& lon
   if (response.status < 300 && request.weight > 0 && longest_quiet < kPromptSilence) {
     prompts_[{request.method, std::bit_width(request.weight)}] = {&endpoint, sent, longest_quiet};
   }
-  if (endpoint.idle.size() < std::max(kMinIdleConnections, kMaxRequests / endpoints_.size())) {
+  if (endpoint.idle.size() < std::max(kMinIdleConnections, kMaxRequests / endpoints_.size()) &&
+      countConnections() <= most_connections_) {
     endpoint.idle.push_back(std::move(connection));
   }
   return response;

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "base/budget.h"
 #include "base/fading_peak.h"
 #include "store/http/connection.h"
 #include "store/http/lateness.h"
@@ -121,6 +122,9 @@ class HttpService {
   };
   using Kind = std::pair<std::string, int>;  // the method, and the bits of the weight
 
+  // Busy and idle together, by this process's limit on descriptors.
+  static size_t mostConnections();
+  size_t countConnections() const;
   void awaitNames();
   Endpoint& choose(const HttpRequest& request, const Endpoint* avoided = nullptr);
   bool isSpared(const Endpoint& endpoint, const HttpRequest& request) const;
@@ -145,6 +149,8 @@ class HttpService {
 
   Options options_;
   std::vector<Endpoint> endpoints_;
+  const size_t most_connections_ = mostConnections();
+  Budget exchanges_{most_connections_};
   bool names_awaited_ = false;
   size_t turn_;
   Instant served_;          // when a request was last answered
