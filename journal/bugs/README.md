@@ -67,6 +67,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Short nights and pending work
 
+- [Judging the sweep cost a sealed night its snapshot](short-nights/judging-the-sweep-cost-the-snapshot.md)
 - [Mending damage came before the day's edits](short-nights/mending-came-before-the-days-edits.md)
 - [A directory that was given to another group showed its private past](short-nights/a-directory-given-to-another-group.md)
 - [On NFSv4 an opened directory never kept its older rights](short-nights/older-rights-on-nfs4.md)
@@ -215,6 +216,8 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Jobs, leads and machines
 
+- [A lack of memory was blamed on process ids, the password or a task](engine/a-lack-of-memory-was-misnamed.md)
+- [Connections to S3 took all descriptors](engine/connections-took-all-descriptors.md)
 - [A night gave up on an outage once it had published an earlier run](engine/an-outage-after-an-earlier-run.md)
 - [A cap that was set as a run opened was lost](engine/a-cap-set-as-the-run-opens.md)
 - [A restored ledger brought back a run that a prune had taken for dead](engine/a-dead-run-came-back.md)
@@ -488,6 +491,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 
 ## Commands and monitoring
 
+- [`status` and `abort` knew no run by its source's location](commands/a-run-by-its-location.md)
 - [Five finds in the last fixes](commands/five-finds-in-the-last-fixes.md)
 - [An open run of 0.7.0 was misread](commands/an-open-run-of-0.7.0-was-misread.md)
 - [Alarms did not ring, and one rang for ever](commands/alarms-that-did-not-ring.md)

@@ -6,6 +6,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/error.h"
+#include "base/shortage.h"
 
 namespace sheaf {
 namespace {
@@ -46,7 +47,9 @@ Buffer mapSharedSlot(const Descriptor& memory, uint64_t slot, uint64_t size, std
 }
 
 SharedBufferPool::SharedBufferPool(const Descriptor& memory) {
-  if (memory) memory_ = mapAtHugePage(kAllBytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get());
+  // It only saves a copy, so it must not take the addresses that the work needs.
+  if (memory && addressSpaceLimit() / 4 >= kAllBytes)
+    memory_ = mapAtHugePage(kAllBytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get());
   if (memory_.empty()) return;
   for (size_t slot = kSharedSlots; slot-- > 0;) free_.push_back(slot);
 }

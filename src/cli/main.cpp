@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/fiber.h"
 #include "base/location.h"
+#include "base/shortage.h"
 #include "base/warnings.h"
 #include "cli/arguments/command_line.h"
 #include "cli/guarded.h"
@@ -27,6 +28,8 @@ void prepareProcess() {
   // Packs and chunks come and go all the time; mapping each anew would spend the time on page faults.
   mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 64 * kMiB);
+  // Each thread's heap would take 64 MiB of addresses.
+  if (addressSpaceLimit() != UINT64_MAX) mallopt(M_ARENA_MAX, 1);
   // A file size limit is then an error like any full disk.
   std::signal(SIGXFSZ, SIG_IGN);
 }

@@ -40,8 +40,8 @@ MasterKey keyFromPassword(ByteView password, ByteView salt, const PasswordCost& 
     return {std::move(*secret), true};
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
-  fail(Fault::kFailed, "cannot try the password: scrypt needs {} MiB of memory and OpenSSL's default provider ({})",
-       cost.n * cost.r * kBlockBytes / kMiB, reason != nullptr ? reason : "no reason given");
+  fail(Fault::kFailed, "cannot try the password: scrypt needs OpenSSL's default provider ({})",
+       reason != nullptr ? reason : "no reason given");
 }
 
 }  // namespace sheaf

@@ -119,6 +119,7 @@ std::optional<Bytes> scryptSideBySide(ByteView password, ByteView salt, const Pa
   helpers.clear();
   std::optional<Bytes> key = next >= cost.p ? pbkdf2(password, *lanes, key_bytes) : std::nullopt;
   OPENSSL_cleanse(lanes->data(), lanes->size());
+  if (next < cost.p) throw std::bad_alloc();
   return key;
 }
 

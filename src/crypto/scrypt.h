@@ -9,7 +9,7 @@
 
 namespace sheaf {
 
-// `cost` must be valid. Nothing if there is no memory for one lane, or OpenSSL gives no PBKDF2.
+// `cost` must be valid. Nothing if OpenSSL gives no PBKDF2. Throws std::bad_alloc without memory for one lane.
 std::optional<Bytes> scryptSideBySide(ByteView password, ByteView salt, const PasswordCost& cost, size_t key_bytes);
 
 }  // namespace sheaf

@@ -65,11 +65,8 @@ void work(DaemonConnection& daemon, Inbox& inbox, Store& store, Sealer& sealer, 
   }
 }
 
-}  // namespace
-
-void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactory& factory, std::string* warning,
-               const Descriptor& shared_memory) {
-  DaemonConnection daemon{FrameStream(stream), SharedBufferPool(shared_memory)};
+void serveDaemon(DaemonConnection& daemon, Store& store, Sealer& sealer, const ProgramFactory& factory,
+                 std::string* warning) {
   tolerate(Fault::kUnavailable, [&] {
     daemon.setup = decode<WalkerSetup>(daemon.frames.receive().record);
     Inbox inbox;
@@ -91,13 +88,25 @@ void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactor
             } catch (const Error& error) {
               daemon.send({.failure = Failure{error.fault(), error.what()}});
             } catch (const std::bad_alloc&) {
-              // The process dies of it, and is replaced.
               throw;
             } catch (const std::exception& error) {
               daemon.send({.failure = Failure{Fault::kFailed, error.what()}});
             }
           }});
   });
+}
+
+}  // namespace
+
+void runWalker(Stream& stream, Store& store, Sealer& sealer, const ProgramFactory& factory, std::string* warning,
+               const Descriptor& shared_memory) {
+  DaemonConnection daemon{FrameStream(stream), SharedBufferPool(shared_memory)};
+  try {
+    serveDaemon(daemon, store, sealer, factory, warning);
+  } catch (const std::bad_alloc&) {
+    // Its tasks have freed their memory by now. It is replaced.
+    tolerate(Fault::kUnavailable, [&] { daemon.send({.is_out_of_memory = true}); });
+  }
 }
 
 }  // namespace sheaf

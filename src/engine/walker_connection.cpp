@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/shortage.h"
 #include "engine/cache/run_cache.h"
 #include "repository/contents.h"
 
@@ -157,6 +158,7 @@ WalkerConnection::End WalkerConnection::receiveMessages(FrameStream& frames, Pro
     state_.tasks_run += newly_run;
     fruitless = newly_run > 0 || isExcused(message) ? Duration() : fruitless + (now() - asked_at);
     if (fruitless > kIdlePatience * patience_) return End::kStuck;
+    if (message.is_out_of_memory) return End::kOutOfMemory;
     if (message.held_up) {
       state_.walker.hangs = Hangs::kProved;
       return End::kAbandoned;
@@ -256,6 +258,11 @@ void WalkerConnection::reclaimTasks(End end, bool crashed) {
     // Only a walker that got nothing done can be held up by the same slow work again.
     if (!productive_ && patience_ > kWalkerSilence) state_.reachability.noteHang("walkers keep getting stuck");
     if (!productive_) patience_ *= 2;
+  } else if (end == End::kOutOfMemory) {
+    // No task is to blame. But one at a time they need less.
+    state_.host.notify({.kind = Notice::kWarning, .message = fmt::format("replacing a walker: {}", kNoMemory)});
+    kill_blame_ += kKillBlame;
+    if (kill_blame_ >= kHopelessBlame) fail(Fault::kFailed, "{}", kNoMemory);
   } else if (end == End::kDied && busy() && !unreachable_ && (crashed || !state_.reachability.outages().isOngoing())) {
     const unsigned blame = crashed ? kCrashBlame : kKillBlame;
     (crashed ? crash_blame_ : kill_blame_) += blame;

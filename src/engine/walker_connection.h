@@ -75,7 +75,7 @@ class WalkerConnection {
   void limitIntake(std::optional<uint64_t> room);
 
  private:
-  enum class End : uint8_t { kDied, kStuck, kAbandoned };
+  enum class End : uint8_t { kDied, kOutOfMemory, kStuck, kAbandoned };
 
   void sendOrderSoon();
   End serve(Process& walker);

@@ -84,6 +84,7 @@ struct WalkerMessage {
   bool held_up = false;           // see Worker::isHeldUp(); it has reported all that it has finished
   OutageNews outages;
   std::vector<AskedRead> reads;
+  bool is_out_of_memory = false;  // its last message
 };
 
 // Removes every `stride`-th task, starting with the oldest. Old tasks are the large ones, so this

@@ -1,4 +1,4 @@
-"""Machines that run out of process ids or file descriptors."""
+"""Machines that run out of process ids, file descriptors or memory."""
 
 import os
 import random
@@ -11,7 +11,7 @@ import pytest
 from checkpoint_gate import HeldRun
 from event_clock import hurried
 from format_fixture import inventory
-from programs import wait_until
+from programs import Sheaf, simfs, wait_until
 from trees import write
 
 FILES = 600
@@ -96,3 +96,43 @@ def test_a_night_from_the_log_ends_with_the_descriptors_that_it_gets(repo, simfs
     night = repo.start("backup", source, *options).wait(seconds=120)
     assert "carrying on with fewer" in night.stderr
     assert night.summary["verdict"] == "complete" and night.summary["source_operations"] > 100, "with a rolling rescan"
+
+
+def test_connections_to_the_store_leave_descriptors_for_the_rest(owned, minio, simfs_up, tmp_path):
+    repo = owned(Sheaf, minio.location(), {**minio.env, "SHEAF_S3_LISTING_LAG": "0"})
+    repo.init(tmp_path / "ledger")
+    source = simfs_up("--files", 30000, "--sizes", "tiny", "--mds", 4, "--oss", 2)
+    repo.backup(source, "--jobs", 2, "--walkers", 2, "--greedy")
+    simfs("churn", source, "--files", 3000)
+    repo.prefix = ["prlimit", "--nofile=72"]
+    night = repo.start("backup", source, "--jobs", 4, "--walkers", 8, "--greedy", "--rescan-every", "8s")
+    assert night.wait(seconds=120).summary["verdict"] == "complete"
+
+
+NO_MEMORY = "too little memory"
+
+
+def test_a_thread_without_room_for_its_stack_is_no_lack_of_process_ids(repo, tree):
+    repo.prefix = ["prlimit", f"--stack={4 << 30}", f"--as={3 << 30}"]
+    assert NO_MEMORY in repo("backup", tree, code=1).stderr
+
+
+def test_a_lack_of_memory_is_not_the_passwords_fault(repo, tmp_path):
+    place = ("-r", tmp_path / "dear")  # with the usual cost of its password
+    repo("init", *place)
+    repo.prefix = ["prlimit", f"--data={30 << 20}"]
+    failure = repo("snapshots", *place, code=1).stderr
+    assert NO_MEMORY in failure and "password" not in failure
+
+
+def test_a_lack_of_memory_is_never_a_files_fault(repo, tree):
+    for number in range(30):
+        write(tree / str(number) / "large", os.urandom(4 << 20))
+    backup = repo.start("backup", tree, "--jobs", 1, "--walkers", 1, "--max-ops", 1)
+    backup.wait_for("progress", lambda line: line["busy_walkers"] > 0)
+    [walker] = backup.pids("walker")
+    resource.prlimit(walker, resource.RLIMIT_AS, (1, 1))
+    repo("limit", "--max-ops", 0)
+    result = backup.wait()
+    assert f"replacing a walker: this machine gives {NO_MEMORY}" in result.stderr
+    assert (result.summary["files"], result.summary["errors"]) == (FILES + 30, 0)
