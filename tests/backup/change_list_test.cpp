@@ -375,14 +375,15 @@ TEST(ChangeList, ADeepPathCostsInProportionToItsLength) {
   EXPECT_LT(askIfHintedBelow(hints, path).second, 2 * path.size());
 }
 
+void resizeCaches(SegmentCache::State& cache, size_t bytes) {
+  cache.blocks = LoadingCache<Block>(bytes);
+  cache.pages = LoadingCache<Page>(bytes);
+  cache.loose = LoadingCache<Page>(bytes);
+}
+
 // What the next night's stages ask of the store, with caches of that size.
 Traffic followWithCaches(MemorySite& site, std::string_view lines, size_t bytes) {
-  site.before_planning = [bytes](Stage&, Services& services) {
-    SegmentCache::State& cache = services.cache.state();
-    cache.blocks = LoadingCache<Block>(bytes);
-    cache.pages = LoadingCache<Page>(bytes);
-    cache.loose = LoadingCache<Page>(bytes);
-  };
+  site.before_planning = [bytes](Stage&, Services& services) { resizeCaches(services.cache.state(), bytes); };
   takeTraffic();
   follow(site, lines);
   return takeTraffic();
@@ -409,15 +410,19 @@ TEST(ChangeList, AFilesNamesAreNotReadAgainForEachLinkThatItNames) {
   EXPECT_LT(reads[1], reads[0] + 4000) << "its names fill seven blocks";
 }
 
+void makeFailingFileAtEachLevel(MemoryFilesystem& filesystem, int depth) {
+  std::set<ObjectId> failing;
+  for (ObjectId folder = kRoot; std::ssize(failing) < depth; failing.insert(filesystem.at({folder, "0"})))
+    folder = makeFiles(filesystem, {folder, Bytes(255, 'x')}, 1);
+  filesystem.failing = [failing](ObjectId id) { return failing.contains(id); };
+}
+
 TEST(ChangeList, WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth) {
   std::vector<uint64_t> stored;
   for (const int depth : {40, 160}) {
     onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
       mount(site, Ids::kStable);
-      std::set<ObjectId> failing;
-      for (ObjectId folder = kRoot; std::ssize(failing) < depth; failing.insert(filesystem.at({folder, "0"})))
-        folder = makeFiles(filesystem, {folder, Bytes(255, 'x')}, 1);
-      filesystem.failing = [&](ObjectId id) { return failing.contains(id); };
+      makeFailingFileAtEachLevel(filesystem, depth);
       follow(site, "");
       uint64_t most = 0;
       site.before_planning = [&](Stage& stage, Services& services) {
@@ -431,6 +436,36 @@ TEST(ChangeList, WhatIsTriedAgainInADeepFolderCostsInProportionToItsDepth) {
     });
   }
   EXPECT_LE(stored[1], 8 * stored[0]);
+}
+
+TEST(ChangeList, TheHintsForADeepFolderTakeReadsInProportionToItsDepth) {
+  std::vector<uint64_t> reads;
+  for (const int depth : {100, 400}) {
+    onSite(1, {.logged = false}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      mount(site, Ids::kStable);
+      makeFailingFileAtEachLevel(filesystem, depth);
+      follow(site, "");
+      SegmentCache::State* cache = nullptr;
+      bool is_carrying = false;
+      // In that stage, the store is asked for each block that a lookup comes to.
+      site.before_stage = [&](const Stage& stage) {
+        is_carrying = !tableOf(stage.tables, inputOf(kCarriedHintsTable)).empty();
+        if (is_carrying) resizeCaches(*cache, 0);
+        takeTraffic();
+      };
+      uint64_t sum = 0;
+      site.before_planning = [&](Stage&, Services& services) {
+        cache = &services.cache.state();
+        if (!std::exchange(is_carrying, false)) return;
+        sum += takeTraffic().reads;
+        resizeCaches(*cache, 64 * kMiB);
+      };
+      follow(site, "");
+      reads.push_back(sum);
+    });
+  }
+  EXPECT_GT(reads[0], 0);
+  EXPECT_LE(reads[1], 6 * reads[0]);
 }
 
 // A stated limit: the list, and the answer at that path, are those for any temporary file.

@@ -2,6 +2,7 @@
 
 #include "engine/task_runner.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/driver.h"
@@ -247,6 +248,26 @@ TEST(TaskRunner, AWalkerWithRoomBesideItsLongTasksAsksForMoreOnce) {
       while (true) requests += decode<WalkerMessage>(frames.receive().record).running_dry;
     });
     EXPECT_EQ(requests, 1);
+  });
+}
+
+// A known issue: it expects nothing of a task until one has ended. Behind a slow link, such a burst outlasts the night.
+TEST(Intake, ANewWalkersFirstTasksKeepNearItsLimit) {
+  runFibers(*makeVirtualDriver(1), [] {
+    const Task task = makeTask(0, Calls{kQuick});
+    // Each task will read 1 MiB.
+    const auto startedBy = [&](Intake& intake) {
+      intake.limitTo(4 * kMiB);
+      int started = 0;
+      for (; started < 64 && intake.admits(task, 1); ++started) intake.noteStart(task, 1);
+      return started;
+    };
+    Intake experienced;
+    experienced.noteRead(task, 1, kMiB);
+    EXPECT_LE(startedBy(experienced), 8);
+    Intake fresh;
+    const int burst = startedBy(fresh);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(burst, 8), "burst");
   });
 }
 

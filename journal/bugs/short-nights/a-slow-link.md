@@ -23,6 +23,8 @@
 
 **Cost.** A link counts as slow until it is measured, so a night of seconds begins with a few small packs. What is dropped is read again the next night.
 
+**Still open: the first burst.** If a whole night's link carries less than a job's first tasks read, some 50 MiB, no night saves a file. A tester had 16 Mbit/s, four walkers and nights of 20 s: three nights sent 108 MB, and their snapshots held no file. With `--max-rate 1M` they sent 27 MB and held 24 files. By the code, `Intake` expects nothing of a task until one has ended with bytes, so a new walker starts its whole width. No checkpoint commits before all that is stored, so the shard goes back, and the next night begins in the same way. No fix was built. A least expectation for each task would also hold back those that only list or look, and a link counts as slow until it is measured, so it could narrow any night with a deadline. A guess from the files' sizes avoids that, but a task does not tell the engine those. `Intake.ANewWalkersFirstTasksKeepNearItsLimit` is expected to fail. It shows the burst, and not the whole night.
+
 ## The backlog
 
 **Cause.** The time for winding down followed only the files that were saved. A pending file costs a walker 25 to 47 µs.

@@ -5,8 +5,9 @@
 
 namespace sheaf {
 
-// Makes one task's hints for saved names. A name with a very long path gets the hint for all below a directory on its
-// way. Otherwise the hints for one deep folder would take the square of its depth.
+// Makes hints for saved names, for all of a walker's tasks in one stage. A name with a very long path gets the hint for
+// all below a directory on its way, and a way up ends at the first directory that it knows. Without either, the hints
+// for one deep folder would cost the square of its depth.
 class HintMaker {
  public:
   explicit HintMaker(CatalogView& catalog) : catalog_(catalog) {}
@@ -15,8 +16,17 @@ class HintMaker {
   std::optional<Bytes> keyOf(const Place& place, Hint hint);
 
  private:
+  // A directory's path, up to the name that makes it very long. Null if the root does not reach it.
+  using Path = std::shared_ptr<const Bytes>;
+
+  Path pathOf(ObjectId directory);
+  // Adds the steps from `directory` up to one whose path it can tell, and returns that path.
+  Path climb(ObjectId directory, std::vector<Place>& way);
+  void remember(ObjectId directory, const Path& path);
+
   CatalogView& catalog_;
-  std::map<ObjectId, std::shared_ptr<const Bytes>> covering_;  // for the deep directories that it has passed
+  std::map<ObjectId, Path> known_;
+  size_t known_bytes_ = 0;
 };
 
 }  // namespace sheaf
