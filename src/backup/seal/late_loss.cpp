@@ -31,8 +31,11 @@ SnapshotInfo storeWithLateLoss(Repository& repository, Snapshot snapshot) {
   sink.storeIn(repository.store());
   completeSegments(repository.store(), repository.sealer(), {.info = snapshot.info, .tables = added});
   addTables(snapshot.tables, added);
-  snapshot.info.verdict = Verdict::kPartial;
-  ++snapshot.info.errors;
+  // It was complete, so all its other notes are of skipped files.
+  Tally tally;
+  tally.add(Lack::kSkipped, snapshot.info.skipped);
+  tally.add(lackOf(note).why, 1);
+  tally.describe(snapshot.info);
   snapshot.info.manifest.clear();
   SnapshotInfo info = snapshot.info;
   info.manifest = stored::kManifests.folder(info.id) + randomName();

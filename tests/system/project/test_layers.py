@@ -8,7 +8,7 @@ ROOT = Path(__file__).resolve().parents[3]
 BACKUP_FOLDERS = ["run", "walk", "night", "keep", "relist", "catchup", "list", "rolling", "projects", "seal"]
 # What these folders offer beside their part.h. Their other headers are private. All of run/ and walk/ is shared.
 SHARED_HEADERS = {
-    "night": "wind_down long_rescan order reread turns unconfirmed unplaced_mounts",
+    "night": "wind_down long_rescan older_rights order reread turns unconfirmed unplaced_mounts",
     "keep": "lost names tidy",
     "relist": "project_proofs proof tasks",
     "catchup": "catch_up log_watch logs writers",
