@@ -6,6 +6,8 @@
 #include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"
+#include "format/features.h"
+#include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/reserve.h"
 #include "repository/sealed_object.h"
@@ -47,15 +49,31 @@ void releaseHoldsOfCopy(Repository& repository, Workspace& workspace, const Run&
   }
 }
 
-// Only a run's own release can conclude it, and it may have been stopped between a record and its twin.
+// Only a run's own release can conclude it, and it may have been stopped between a record and its twin. `check` tells
+// of any that cannot be written here.
 void completeLastTwins(Repository& repository) {
   Store& store = repository.store();
-  std::vector<std::string> keys = listKeys(store, stored::kErasures.folder());
-  for (const Listed& listed : repository.listing()) {
-    if (!listed.forgotten()) keys.insert(keys.end(), listed.entries.begin(), listed.entries.end());
-  }
-  parallelFor(keys.size(), kTwinsAtOnce,
-              [&](size_t i) { tolerate(Fault::kNotFound, [&] { completePair(store, keys[i]); }); });
+  // An older repository's release knows no twins, and would leave them behind.
+  if (!isSet(store, kUpgradedFeature)) return;
+  const auto tryTo = [](const std::function<void()>& work) {
+    try {
+      work();
+    } catch (const Error& error) {
+      warnUser(error.what());
+    }
+  };
+  std::vector<std::string> keys;
+  tryTo([&] {
+    keys = listKeys(store, stored::kErasures.folder());
+    for (const Listed& listed : repository.listing()) {
+      if (!listed.forgotten()) keys.insert(keys.end(), listed.entries.begin(), listed.entries.end());
+    }
+  });
+  parallelFor(keys.size(), kTwinsAtOnce, [&](size_t i) {
+    tryTo([&] {
+      completePair(store, keys[i], 0, [&](const Bytes& bytes) { repository.sealer().open(keys[i], bytes); });
+    });
+  });
 }
 
 }  // namespace

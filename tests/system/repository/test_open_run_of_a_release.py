@@ -57,3 +57,13 @@ def test_giving_it_up_writes_the_twin_that_it_may_not_have_got_to(old, backup):
     twin.unlink()
     old("abort")
     old("check")
+
+
+@pytest.mark.parametrize("release", ["0.7.0"])
+def test_giving_it_up_makes_no_twin_of_a_rotten_entry(old, backup):
+    old(*backup[:2], "--name", "other", *ONE)
+    [twin] = (old.path / "twin/snapshots/other").iterdir()
+    twin.unlink()
+    (old.path / "snapshots/other" / twin.name).write_bytes(b"rotten")
+    old("abort")
+    assert not twin.exists()
