@@ -6,7 +6,6 @@
 #include "base/location.h"
 #include "base/retry.h"
 #include "base/warnings.h"
-#include "format/features.h"
 #include "repository/config.h"
 #include "repository/holds.h"
 #include "repository/reserve.h"
@@ -54,7 +53,7 @@ void releaseHoldsOfCopy(Repository& repository, Workspace& workspace, const Run&
 void completeLastTwins(Repository& repository) {
   Store& store = repository.store();
   // An older repository's release knows no twins, and would leave them behind.
-  if (!isSet(store, kUpgradedFeature)) return;
+  if (!isUpgraded(store)) return;
   const auto tryTo = [](const std::function<void()>& work) {
     try {
       work();
