@@ -72,6 +72,7 @@ class MemoryFilesystem {
     bool dates_names = false;        // as a mounted server: its listings are doubted, and held against its ctimes
     uint64_t capacity = 0;
     const char* cookie_salt = "";  // another gives all listings a new order, as a repair may
+    bool all_alike = false;        // sources read the same bytes from every file and version, which no oracle expects
   };
 
   struct Object {

@@ -168,7 +168,7 @@ class MemorySource : public Source {
       return {Outcome::kBusy, EWOULDBLOCK};
     if (outcome.ok() && attributes.type == FileType::kRegular && attributes.size <= request.read_limit &&
         request.known_version != object->version && !(request.skip_linked && attributes.links > 1)) {
-      capture.contents = MemoryFilesystem::contents(handle.id, object->version, attributes.size);
+      capture.contents = contentsOf(handle.id, *object);
     }
     return outcome;
   }
@@ -179,7 +179,7 @@ class MemorySource : public Source {
     if (const Outcome outcome = reach("read", handle.id, object); !outcome.ok()) return outcome;
     if (version ? object->version != *version : object->attributes.size < range.offset + range.size)
       return {Outcome::kBusy};
-    const Contents whole = MemoryFilesystem::contents(handle.id, object->version, object->attributes.size);
+    const Contents whole = contentsOf(handle.id, *object);
     contents = {};
     next_data = range.offset + range.size;
     size_t at = 0;
@@ -207,6 +207,11 @@ class MemorySource : public Source {
 
   uint64_t operations() const override { return operations_; }
   Throttle& throttle() override { return throttle_; }
+
+  Contents contentsOf(ObjectId id, const MemoryFilesystem::Object& file) const {
+    if (filesystem.options.all_alike) return MemoryFilesystem::contents({}, 0, file.attributes.size);
+    return MemoryFilesystem::contents(id, file.version, file.attributes.size);
+  }
 
   // As a status would tell it. Unlike a mount's, these versions do not cover the attributes.
   bool hasVersion(ObjectId id, uint64_t version) {

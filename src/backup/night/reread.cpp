@@ -29,10 +29,12 @@ void verify(Walk& walk, const Segment& segment, Step& step) {
 }
 
 // An old record is read again whenever its file can be.
-bool isOutstanding(ObjectId id, const ObjectRecord& record, uint64_t stamp, const RereadState& state) {
+bool isOutstanding(Walk& walk, ObjectId id, const ObjectRecord& record, uint64_t stamp) {
+  const RereadState& state = walk.state.reread;
   const bool has_contents = record.data == ObjectRecord::kChunked || record.content.size > 0;
   return state.until > 0 && !state.only_when_met && has_contents && !record.old &&
-         (state.covers(id, stamp, record.attributes.ctime) || record.unfinished);
+         (state.covers(id, stamp, record.attributes.ctime) || record.unfinished ||
+          walk.predatesFull(walk.catalog.objects, id, record));
 }
 
 std::optional<Handle> locate(Walk& walk, PathFinder& finder, ObjectId id, const Place& place) {
@@ -50,8 +52,8 @@ void findOutstanding(Walk& walk, const KeyRange& range, Step& step) {
     const ObjectKey key = parseObjectKey(rows.row()->key);
     if (key.part != ObjectPart::kRecord) continue;
     const ObjectRecord record = decodeRecord(rows.row()->value);
-    const bool outstanding = isOutstanding(key.id, record, rows.row()->stamp, walk.state.reread) ||
-                             (!record.old && walk.hasOldHoles(key.id, record));
+    const bool outstanding =
+        isOutstanding(walk, key.id, record, rows.row()->stamp) || (!record.old && walk.hasOldHoles(key.id, record));
     if (!outstanding || walk.isUnseen(key.id)) continue;
     const std::vector<Place> places = walk.catalog.places(key.id, 1);
     // To find all paths before any file is read could take the night. What is spawned first runs last.
@@ -65,7 +67,7 @@ void findOutstanding(Walk& walk, const KeyRange& range, Step& step) {
     if (!handle && hasNoTimeToReread(walk)) return step.count(kRereadsLeftCounter);
     // One that has moved since the walk is left to a later night.
     if (!handle) {
-      if (!walk.state.reread.stores) step.count(kRereadsLeftCounter);
+      step.count(walk.state.reread.stores ? kRereadsMissedCounter : kRereadsLeftCounter);
       continue;
     }
     FileTask file{{std::move(*handle), kAddUnknown}, FileType::kRegular, record.attributes.size};
@@ -98,6 +100,11 @@ void beginRoutineIfDue(Planner& run, Time tonight) {
   state = {.until = run.state.base_stamp, .scope = std::move(scope), .routine_began = tonight};
 }
 
+// In files that a later night may meet, and must then store again.
+bool keepsOlderContents(const Planner& run) {
+  return counter(run.stage.counters, kRereadsMissedCounter) > 0 || run.has(kLostObjectsTable);
+}
+
 }  // namespace
 
 void openRereading(Planner& run, bool begins_full) {
@@ -107,7 +114,11 @@ void openRereading(Planner& run, bool begins_full) {
   if (source.undated_writes != SourceInfo::kNoFile || run.context.parameters.cross_mounts)
     state.routine_began = tonight;
   const std::optional<Time> if_all_is_read = state.routine_began;
-  if (!run.state.base) return;
+  if (!run.state.base) {
+    // What it does not get to may keep a copy that it had under another id.
+    if (run.context.parameters.full && run.state.result.sequence > 1) state.scope.runs = {run.context.services.run};
+    return;
+  }
   const Snapshot& base = run.context.base(run.state);
   const Handover& last = run.handover();
   state = {.until = last.reread_until, .stores = last.stores_again, .scope = last.reread_scope};
@@ -120,6 +131,7 @@ void openRereading(Planner& run, bool begins_full) {
              .in_walk = !run.context.parameters.has_deadline,
              .routine_began = if_all_is_read};
   }
+  if (begins_full || !state.scope.runs.empty()) state.scope.runs.push_back(run.context.services.run);
   state.holes_until = last.holes_until;
 }
 
@@ -162,7 +174,8 @@ void handOnRereads(const Planner& run, const SnapshotInfo& info, Handover& next)
   const RereadState& state = run.state.reread;
   const bool was_cut = counter(run.stage.counters, kRereadsLeftCounter) > 0 || run.has(kPendingTable);
   // A file that moves as it is sought is met by the next walk.
-  const bool has_missed = info.errors + info.out_of_reach > 0 || (info.unproved > 0 && !state.only_when_met);
+  const bool has_missed = info.errors + info.out_of_reach > 0 || (info.unproved > 0 && !state.only_when_met) ||
+                          (!state.scope.runs.empty() && keepsOlderContents(run));
   next.routine_began = state.routine_began;
   next.stamped_mounts = stampedMounts(run);
   if (was_cut || (has_missed && !state.scope.is_routine)) {
@@ -176,7 +189,8 @@ void handOnRereads(const Planner& run, const SnapshotInfo& info, Handover& next)
   // A routine reading starts anew later. Any other is joined with that of what this run has saved.
   const bool has_more = next.reread_until > 0 && !state.scope.is_routine;
   if (next.reread_until > 0 && !has_more) next.routine_began = state.scope.since.value_or(Time{});
-  next.reread_scope = {.above = has_more ? state.scope.above : run.state.base_stamp};
+  next.reread_scope = {.above = has_more ? state.scope.above : run.state.base_stamp,
+                       .runs = std::move(next.reread_scope.runs)};
   next.reread_until = run.stage.stamp;
   next.stores_again = true;
   next.rereads_when_met = false;

@@ -9,6 +9,9 @@
 // it has a new one. A file still needs a reading while its record has no higher stamp than RereadState::until. A
 // night does this last, in the time that is left. Only a --full without a deadline reads each file as its walk meets
 // it.
+//
+// A row may be written anew, or copied, with the contents that it had. So --full goes by the contents themselves: each
+// pack names its run, and only those of RereadScope::runs count as stored again, or may be shared.
 
 #include "backup/run/planner.h"
 #include "backup/walk/postpone.h"

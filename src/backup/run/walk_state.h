@@ -23,6 +23,7 @@ struct RereadScope {
   std::vector<ObjectId> crossed;  // the tops of the other mounts that a routine one reads, each as a whole
   std::vector<uint32_t> young;    // those, by mountOfId(), of which it reads the files with no ctime before this:
   Time young_since;
+  std::vector<std::string> runs;  // of a --full, from its first: what any other has stored is to be stored again
   bool operator==(const RereadScope&) const = default;
 };
 

@@ -67,7 +67,7 @@ Chunk storeChunk(Walk& walk, Span range, const Contents& contents, const std::op
   if (contents.bytes.empty()) return chunk;
   chunk.spans = storedSpans(contents.spans, range);
   chunk.digest = digestOf(walk.sealer, chunk.spans, contents.bytes);
-  const bool same = earlier && earlier->size == chunk.size &&
+  const bool same = earlier && earlier->size == chunk.size && !walk.predatesFull(earlier->content) &&
                     isDigestOf(walk.sealer, earlier->digest, chunk.spans, contents.bytes, chunk.digest);
   chunk.content = same ? earlier->content : walk.contents.addChunk(contents.bytes);
   return chunk;

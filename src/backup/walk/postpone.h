@@ -31,6 +31,8 @@ Urgency urgencyBelow(const Walk& walk, const Node& parent, ByteView name);
 
 // Grows with each file whose rereading (backup/night/reread.h) is left for a later night.
 constexpr std::string_view kRereadsLeftCounter = "rereads_left";
+// Grows with each file that keeps contents from before a --full for another reason, such as a write.
+constexpr std::string_view kRereadsMissedCounter = "rereads_missed";
 bool hasNoTimeToReread(const Walk& walk);
 
 }  // namespace sheaf

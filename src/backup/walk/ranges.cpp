@@ -110,6 +110,14 @@ bool isStored(Walk& walk, const ContentRef& content, bool damaged) {
   return tolerate(Fault::kDamaged, [&] { walk.storedContents().read(content); });
 }
 
+bool isToBeReadAgain(const Walk& walk, const Chunk& chunk, uint64_t stamp) {
+  const RereadState& reread = walk.state.reread;
+  if (chunk.content.size < chunk.size && stamp <= reread.holes_until) return true;
+  // A hole has no pack to tell its age.
+  return chunk.content.size > 0 ? walk.predatesFull(chunk.content)
+                                : !reread.scope.runs.empty() && stamp <= reread.until;
+}
+
 // Only the gaps between the rows are read, since a row that is a hole may have any length.
 void goOn(Walk& walk, const RangeTask& task, Step& step) {
   if (!walk.source.allows(WindDownSource::Calls::kAll)) return spoilAttempt(task.chunks, kPostponed, step);
@@ -119,7 +127,7 @@ void goOn(Walk& walk, const RangeTask& task, Step& step) {
   Cursor stored = task.chunks.scan(walk, task.from, task.to);
   for (size_t met = 0; stored.row() && met < (damaged ? kChunksPerReadBack : kChunksPerCheck); stored.next(), ++met) {
     auto chunk = decode<Chunk>(stored.row()->value);
-    if (chunk.content.size < chunk.size && stored.row()->stamp <= walk.state.reread.holes_until) {
+    if (isToBeReadAgain(walk, chunk, stored.row()->stamp)) {
       step.erase(kObjectsTable, stored.row()->key);
     } else {
       rows.emplace_back(parseObjectKey(stored.row()->key).second, std::move(chunk));
