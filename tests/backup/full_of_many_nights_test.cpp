@@ -1,6 +1,8 @@
 // Drawn nights of one --full. All files hold the same bytes, so whatever can be shared is.
 
 #include "backup/night.h"
+#include "repository/contents.h"
+#include "repository/sealed_object.h"
 
 namespace sheaf {
 namespace {
@@ -29,10 +31,12 @@ class ManyNights {
       night(calls, /*changes=*/draw(2) == 0);
       change();
     }
-    SnapshotInfo last = night(120);
-    for (int nights = 0; last.verdict != Verdict::kComplete || isUnderWay(last); ++nights) {
-      ASSERT_LT(nights, 30);
+    // The night that ends a rescan of several may still show a file that has been replaced since.
+    SnapshotInfo last;
+    for (int nights = 0, complete = 0; complete < 2 && (nights == 0 || !hasEnded(last)); ++nights) {
+      ASSERT_LT(nights, 40);
       last = night(120);
+      if (last.verdict == Verdict::kComplete && !isSought(last)) ++complete;
     }
     const SnapshotRows rows(site_.repository, last);
     for (const auto& [id, pieces] : rows.pieces)
@@ -46,7 +50,11 @@ class ManyNights {
     return [this](const ContentRef& piece) { return piece.size > 0 && older_runs_.contains(piece.pack.run); };
   }
 
-  bool isUnderWay(const SnapshotInfo& info) const {
+  bool hasEnded(const SnapshotInfo& info) const {
+    return info.verdict == Verdict::kComplete && readHandover(site_.repository.load(info)).reread_until == 0;
+  }
+
+  bool isSought(const SnapshotInfo& info) const {
     const Handover handover = readHandover(site_.repository.load(info));
     return handover.reread_until > 0 && !handover.rereads_when_met;
   }
@@ -98,6 +106,7 @@ class ManyNights {
   SnapshotInfo night(uint64_t calls, bool changes = false) {
     sleepFor(1h);
     const SnapshotInfo info = Night(site_, {.begin = calls}).run([&] {
+      sleepFor(1s);
       if (changes && draw(20) == 0) change();
     });
     site_.parameters.full = false;
@@ -127,7 +136,7 @@ class ManyNights {
 };
 
 TEST(Full, OnceItHasEndedNoFileRestsOnOlderContents) {
-  for (const uint64_t seed : seeds(150)) {
+  for (const uint64_t seed : seeds(200)) {
     const bool logged = seed % 3 == 0;
     const MemoryFilesystem::Options options{
         .logged = logged, .page_entries = 64, .width = 1 + seed % 2, .all_alike = true};
