@@ -101,6 +101,7 @@ Each entry tells how a bug showed, its cause and its mend. What an entry leaves 
 - [A short night gave a file another's bytes](short-nights/anothers-bytes-in-a-short-night.md)
 - [One user's files starved the others'](short-nights/fair-turns.md)
 - [A cut `--full`, or a resumed short night, published less than was saved](short-nights/full-on-short-nights.md)
+- [`--full` left files on contents from before it](short-nights/full-shared-older-contents.md)
 - [Gaps in a lasting log, on nights with a deadline](short-nights/gaps-on-short-nights.md)
 - [A large file on sshfs never ended in short nights](short-nights/large-files-that-are-read-twice.md)
 - [A listing that was cut short was taken for deletions](short-nights/listings-cut-short.md)

@@ -6,7 +6,7 @@
 
 **Fix.** While everything is being stored again, no record without a version shares its contents (`Walk::asPrevious`). Nothing else was tried.
 
-**Cost.** A file that `--full` had stored before it went to `~lost` is stored once more.
+**Cost.** A file that `--full` had stored before it went to `~lost` is stored once more. [A rule for the whole kind](../short-nights/full-shared-older-contents.md) avoids that, and leaves this one to a `--full` that an earlier release has begun.
 
 **Left.** What an earlier `--full` has kept so stays until the next one, or until `check` reports it.
 
