@@ -13,7 +13,7 @@ SHARED_HEADERS = {
     "relist": "project_proofs proof tasks",
     "catchup": "catch_up log_watch logs writers",
     "list": "following",
-    "rolling": "rolling sweep unlogged_opens",
+    "rolling": "beside rolling sweep unlogged_opens",
     "projects": "rows sums",
     "seal": "late_loss stored_objects",
 }
