@@ -137,5 +137,35 @@ TEST(NightsThatGain, AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits) {
   EXPECT_TRUE(is_saved);
 }
 
+TEST(NightsThatGain, ReadEachPendingFileOnceBesideAScan) {
+  for (const bool full : {false, true}) {
+    onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+      const ObjectId data = makeFiles(filesystem, {kRoot, "data"}, 200);
+      sleepFor(1h);
+      backUp(site);
+      for (const auto& [name, id] : filesystem.find(data)->children) filesystem.write(id);
+      sleepFor(1h);
+      Night cut(site, {.begin = 50});
+      ASSERT_GT(cut.run([] {}).pending, 100);
+      (full ? site.parameters.full : site.parameters.rescan) = true;
+      Night night(site, {.begin = 100'000});
+      EXPECT_EQ(night.run([] {}).verdict, Verdict::kComplete);
+      EXPECT_EQ(counter(night.counters, "files_read"), full ? 200 : 200 - counter(cut.counters, "files_read"));
+    });
+  }
+}
+
+// A known issue: a scan counts as ended once all is listed, so the next begins while files are still pending.
+TEST(NightsThatGain, EndCompleteThoughEachAsksForARescan) {
+  bool is_complete = false;
+  onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    makeFiles(filesystem, {kRoot, "wide"}, 200);
+    sleepFor(1h);
+    backUp(site);
+    is_complete = shortNights(site, 12, [&](int) { site.parameters.rescan = true; }).verdict == Verdict::kComplete;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_complete), "is_complete");
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -1,5 +1,7 @@
 // Damage that has been reported counts until sound contents have replaced it, and no longer.
 
+#include <gtest/gtest-spi.h>
+
 #include "backup/night.h"
 #include "repository/damage.h"
 
@@ -54,6 +56,67 @@ TEST(ReportedDamage, WaitsBehindTheDaysChangesAndIsReadOnce) {
     EXPECT_EQ(read, 200 + edits);
     EXPECT_TRUE(site.repository.damagedFiles(site.parameters.name).empty());
   });
+}
+
+constexpr MemoryFilesystem::Options kPagedWithoutLog{.logged = false, .page_entries = 64, .width = 1};
+
+TEST(ReportedDamage, IsMendedByEachShortNightWithoutALog) {
+  onSite(1, kPagedWithoutLog, [](MemorySite& site, MemoryFilesystem& /*filesystem*/) {
+    mount(site, Trust::Ids::kStable);
+    makeDamagedFiles(site);
+    uint64_t read = 0;
+    // A scan of the undamaged files takes nine such nights too.
+    for (int nights = 1;; ++nights) {
+      ASSERT_LE(nights, 9);
+      sleepFor(24h);
+      Night night(site, {60, 60});
+      const SnapshotInfo info = night.run([] { sleepFor(1s); });
+      read += counter(night.counters, "files_read");
+      if (info.verdict == Verdict::kComplete) break;
+    }
+    EXPECT_EQ(read, 200);
+    EXPECT_TRUE(site.repository.damagedFiles(site.parameters.name).empty());
+  });
+}
+
+// In a night without a log that is long enough for the look.
+bool savesEditBehindDamagedFiles(int damaged) {
+  bool is_saved = false;
+  onSite(1, kPagedWithoutLog, [&](MemorySite& site, MemoryFilesystem& filesystem) {
+    mount(site, Trust::Ids::kStable);
+    const ObjectId old = makeFiles(filesystem, {kRoot, "old"}, 200);
+    // Each takes calls of its own to read.
+    for (const auto& [name, id] : filesystem.find(old)->children)
+      const_cast<MemoryFilesystem::Object*>(filesystem.find(id))->attributes.size = 100 * kKiB;
+    const ObjectId thesis = filesystem.make({makeFiles(filesystem, {old, "text"}, 0), "thesis"}, FileType::kRegular);
+    sleepFor(1h);
+    backUp(site);
+    for (int number = 0; number < damaged; ++number) report(site, filesystem.at({old, std::to_string(number)}));
+    filesystem.write(thesis);
+    sleepFor(24h);
+    const SnapshotRows rows(site.repository, Night(site, {.begin = 600}).run([] { sleepFor(1s); }));
+    is_saved = rows.records.at(thesis).attributes.mtime == filesystem.find(thesis)->attributes.mtime;
+  });
+  return is_saved;
+}
+
+// A known issue: the walk reads each damaged file that it meets.
+TEST(ReportedDamage, WaitsBehindTheDaysChangesWithoutALog) {
+  EXPECT_TRUE(savesEditBehindDamagedFiles(0));
+  const bool is_saved = savesEditBehindDamagedFiles(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_saved), "is_saved");
+}
+
+TEST(ReportedDamage, IsReadOnceBesideAScan) {
+  for (const bool full : {false, true}) {
+    onSite(1, {.page_entries = 64, .width = 1}, [&](MemorySite& site, MemoryFilesystem& /*filesystem*/) {
+      makeDamagedFiles(site);
+      (full ? site.parameters.full : site.parameters.rescan) = true;
+      Night night(site, {.begin = 100'000});
+      EXPECT_EQ(night.run([] {}).verdict, Verdict::kComplete);
+      EXPECT_EQ(counter(night.counters, "files_read"), 200);
+    });
+  }
 }
 
 TEST(ReportedDamage, ARunThatIsOpenMeanwhileIsNotComplete) {

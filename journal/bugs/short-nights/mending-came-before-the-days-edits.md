@@ -21,8 +21,23 @@ With a deadline and a log without a gap, such a night is now one from the log. I
 
 **Cost.** Such a scan goes by the tree, and not by id. On 300,000 files of a quick simfs, it took 4.6 s and read 42 MB of tables, where one without a deadline took 2.3 s and read 25 MB. That is one run on a crowded machine, and the source got as many requests.
 
-**Without a log,** a walk read damaged files as it met them. It now takes only their status, and those that are unchanged wait with the large files. A night from a list follows that before it makes hints of what is damaged or pending.
+**That stored the backlog twice,** as a tester of the fix found: 800 readings of 400 pending files, and 40 MB for 20. Pending files in covered directories were read by id in the stage of the scan, whose listings still saw their old records. The guard that had been narrowed to uncovered files had also kept the two apart. So what is pending in a directory that the scan has yet to list waits for the scan again, unless `--first` names it. The cost is that a pending edit may wait as long as the scan takes to reach it. A file below `--first` can still be read twice, if a directory above it is pending too. A stage for the files ahead of the scan's would avoid both, and was not tried. `NightsThatGain.ReadEachPendingFileOnceBesideAScan` and `ReportedDamage.IsReadOnceBesideAScan` count the readings.
 
-`NightsThatGain.AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits` and the [seeded deadlines](seeded-deadlines.md) show these. A test of open files that needs a walk with a deadline now changes a rule to get one.
+A night from a list follows that before it makes hints of what is damaged or pending.
+
+**Open: without a log,** a walk reads damaged files as it meets them, so they can delay the day's edits. `ReportedDamage.WaitsBehindTheDaysChangesWithoutALog` is expected to fail.
+
+A fix was tried and undone. The walk took only their status, and those that were unchanged waited with the large files. That queue comes last and is made anew each night, so short nights went to visits that mended nothing. A tester of the fix had 1,500 damaged files and nights of some 450 requests:
+
+| | Mended when met | Mended later |
+|---|---|---|
+| With a list | `complete` on night 6 | Stuck at 1,315 pending in two runs of three |
+| Without | `complete` on night 4 | 577 pending after 16 nights |
+
+Files with no sound copy are worse than late edits. `ReportedDamage.IsMendedByEachShortNightWithoutALog` holds the bound. A better fix must put mending off only where the look fits the night and leaves it time.
+
+`NightsThatGain.AFullBackupWhoseScanOutlastsTheNightSavesTheDaysEdits` and the [seeded deadlines](seeded-deadlines.md) show the later scan. A test of open files that needs a walk with a deadline now changes a rule to get one.
 
 **The second reading.** The catch-up trial excused a walk whenever the last snapshot said that a rescan was put off, so it took the backup's word. Now it does so only if the trial had itself given that night a reason to walk.
+
+**Open: a nightly `--rescan`.** A scan counts as ended once every directory is listed, though its files are pending, so the next `--rescan` marks all again. A still tree whose lookups outlast a night is then never `complete`. No fix was tried; `--full` goes on until nothing is pending, and `--rescan` needs the like. `NightsThatGain.EndCompleteThoughEachAsksForARescan` is expected to fail.

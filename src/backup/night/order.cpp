@@ -39,8 +39,8 @@ void takeOutstanding(Walk& walk, ObjectId id, const Urgency& urgency, Step& step
   // Tonight's rescan has read it.
   const bool saved = !previous->record.old && previous->record.data != ObjectRecord::kMissing;
   if (walk.state.wind_down.goes_on && saved && !previous->damaged) return;
-  // The rescan comes to it.
-  if (walk.state.wind_down.rescan_progress.marked && walk.isUncovered(id)) return;
+  // The rescan comes to it, maybe in this stage, and would read it again. Only what is urgent cannot wait for that.
+  if (walk.state.wind_down.rescan_progress.marked && (urgency.any() ? walk.isUncovered(id) : walk.isUnseen(id))) return;
   // Its note still stands.
   if (!walk.source.allows(WindDownSource::Calls::kAll)) {
     if (last.type == FileType::kDirectory) step.count(kPendingNamesCounter);

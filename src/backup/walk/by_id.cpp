@@ -26,7 +26,8 @@ size_t visitById(Walk& walk, ObjectId id, ByteView stored, Step& step) {
   FileTask file{{{id}, kRescanById}, previous->record.attributes.type};
   file.counts = true;
   Capture capture;
-  const Outcome outcome = walk.source.capture(file.node.handle, file.type, requestInPassing(walk, previous), capture);
+  const Outcome outcome =
+      walk.source.capture(file.node.handle, file.type, requestFor(walk, previous, kInlineFileBytes), capture);
   if (!outcome.gone()) return takeObject(walk, std::move(file), outcome, capture, previous, step);
   if (id == walk.catalog.root) fail(Fault::kNotFound, "the source's root is gone");
   // Its directory may have been listed while it was still there.

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include "backup/walk/postpone.h"
 #include "backup/walk/predecessors.h"
 
 namespace sheaf {
@@ -132,7 +131,7 @@ Outcome captureAmongMounts(Walk& walk, Directory& directory, const Node& parent,
                            Facts& facts) {
   const Entry& entry = *facts.entry;
   Capture& capture = facts.capture;
-  CaptureRequest request = requestInPassing(walk, facts.previous);
+  CaptureRequest request = requestFor(walk, facts.previous, kInlineFileBytes);
   if (!request.known_id) request.known_id = savedAt(walk, parent, entry);
   request.known_mounts = &walk.state.wind_down.source.mounts;
   const Outcome outcome = captureEntry(directory, request, prefetched, facts);
@@ -273,12 +272,6 @@ CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, u
   if (record.attributes.type != FileType::kDirectory) return request;
   request.known_id = previous->id;
   if (previous->attributes_valid && record.settled && !record.old) request.known_directory = &record.attributes;
-  return request;
-}
-
-CaptureRequest requestInPassing(Walk& walk, const std::optional<Previous>& previous) {
-  CaptureRequest request = requestFor(walk, previous, kInlineFileBytes);
-  if (mendsLater(walk, previous)) request.known_version = previous->record.version;
   return request;
 }
 

@@ -34,7 +34,5 @@ std::optional<CaptureRequest> requestForNew(Walk& walk, const Node& parent);
 
 // The request points into `previous`.
 CaptureRequest requestFor(Walk& walk, const std::optional<Previous>& previous, uint64_t read_limit);
-// For an object that a walk meets, and does not seek.
-CaptureRequest requestInPassing(Walk& walk, const std::optional<Previous>& previous);
 
 }  // namespace sheaf

@@ -36,13 +36,6 @@ bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attri
   return true;
 }
 
-bool mendsLater(const Walk& walk, const std::optional<Previous>& previous) {
-  const BackupState& state = walk.state;
-  if (state.wind_down.postponing == WindDownState::kNothing || state.mode == BackupMode::kLog) return false;
-  return previous && previous->damaged && !previous->detached && previous->record.data == ObjectRecord::kWhole &&
-         (previous->record.settled || walk.source.info().trust.exactVersions());
-}
-
 bool waitsForTurn(const ObjectRecord& record) {
   return record.attributes.type == FileType::kRegular && (record.attributes.size > kChunkBytes || record.unfinished);
 }

@@ -22,8 +22,6 @@ struct LargeFile {
 // True if the work has been set aside. `known` is whether the catalog has the directory.
 bool postponeListing(Walk& walk, const ListTask& listing, bool known, Step& step);
 bool postponeLargeFile(Walk& walk, const FileTask& file, const Attributes& attributes, bool outdated, Step& step);
-// Whether a small file's copy is damaged, and waits with the large files unless the file has changed.
-bool mendsLater(const Walk& walk, const std::optional<Previous>& previous);
 bool waitsForTurn(const ObjectRecord& record);
 // For after the look. Without `listing`, it is a directory or a file that an earlier night has left.
 void leaveOutstandingListing(ObjectId id, const std::optional<ListTask>& listing, Step& step);
