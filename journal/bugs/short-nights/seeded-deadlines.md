@@ -20,4 +20,6 @@ Without a log, a rescan that was cut in a new directory goes on there the next n
 
 Of about 3,300 seeds from 3000000 on, eight fail, and each has its snapshot in time. 3001388 is of the second kind. 3001566, 3002089, 3002139, 3002590 and 3002716 have a slow link in the night after a dead metadata server; they look like the first kind, and were not traced. Nor were 3003276 and 3003329.
 
+Those were counted while damaged files waited without a log, which has been [undone](mending-came-before-the-days-edits.md). Now nine of the 600 seeds from 30 on lack an edit: 33, 83, 84, 146, 226, 278, 329, 545 and 549. Each has no log, damage and a slow link.
+
 **A wrong start.** The source was first made slow by serving one call at a time. Calls then took up to 7 s, the rolling rescan got as many turns as the stage, and walkers were replaced as stuck in the midst of a batch. That found the first row, but no cap behaves so. It now uses the run's real cap.
