@@ -33,6 +33,9 @@ void judgePlace(Context& context, TargetDirectory& judged, ObjectId saved_id, Ta
   if (!judged.came_later) originals.notePlace(judged, parent, place.name, directory);
 }
 
+// The directory's rights are no longer those by which an Entrance has decided to change its mode.
+struct Outdated {};
+
 class Entrance {
  public:
   Entrance(Context& context, const DirectoryTask& task, const Attributes& saved, TargetObject& directory)
@@ -115,6 +118,8 @@ class Entrance {
   void changeMode(uint32_t mode, absl::FunctionRef<void()> call) {
     context_.originals.change(entered_, directory_, mode, [&] {
       requireSuccess(context_.target.leadsTo(directory_) ? 0 : ENOENT);
+      // The notes may have taken any time.
+      if (wasChangedByOthers(found_, found_, directory_.attributes())) throw Outdated{};
       context_.staging.requireUncleared(context_.moment.area(Area::kFiles));
       call();
     });
@@ -192,6 +197,19 @@ class Entrance {
   Overwrite rule_ = Overwrite::kNever;
 };
 
+// Begins again as a repeated task would, which finds the user's change.
+template <typename Enter>
+auto untilUpToDate(const Enter& enter) {
+  constexpr int kMostTries = 8;
+  for (int tries = 1;; ++tries) {
+    try {
+      return enter();
+    } catch (const Outdated&) {
+      requireSuccess(tries < kMostTries ? 0 : EBUSY);
+    }
+  }
+}
+
 }  // namespace
 
 bool holdsOwnData(const Context& context, ObjectId directory) {
@@ -199,12 +217,13 @@ bool holdsOwnData(const Context& context, ObjectId directory) {
 }
 
 Entered enterRootAgain(Context& context, const DirectoryTask& task, const Attributes& saved) {
-  return Entrance(context, task, saved, *openDirectory(context, task.target)).enterRoot();
+  const std::unique_ptr<TargetObject> root = openDirectory(context, task.target);
+  return untilUpToDate([&] { return Entrance(context, task, saved, *root).enterRoot(); });
 }
 
 std::optional<Entered> enterExisting(Context& context, const DirectoryTask& task, const Attributes& saved,
                                      OpenDirectory& parent, TargetObject& directory, Step& step) {
-  return Entrance(context, task, saved, directory).enterBelow(parent, step);
+  return untilUpToDate([&] { return Entrance(context, task, saved, directory).enterBelow(parent, step); });
 }
 
 // What goes wrong here leaves a directory without a note, and so only keeps more.

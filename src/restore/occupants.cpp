@@ -118,7 +118,7 @@ bool Placement::settle(const Occupant& occupant) {
   if (may_be_joined && work_.mode != FileWork::kAdopt &&
       mayReplace(ruleFor(*occupant.object, occupant.found), saved_, occupant.found))
     return false;
-  const RestoredFile file = describe(*occupant.object, {occupant.found});
+  const RestoredFile file = describe(occupant.object->handle().id, {occupant.found});
   if (occupant.found.links > 1 && !at_once_) {
     step_.put(kShared, idKey(file.target_id) + idKey(work_.id), encode(file));
   } else if (occupant.found.links > std::max(saved_.links, 1U) && !isOwn(work_.directory.origin)) {

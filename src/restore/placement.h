@@ -108,7 +108,7 @@ class Placement {
   Bytes noteOnProject(const TargetObject& file, uint32_t project) const;
   // True if a run that was killed in acrossProjects() had left it with the project `found`.
   bool putProjectBack(TargetObject& file, uint32_t found);
-  RestoredFile describe(const TargetObject& file, const ReadBack& read_back) const;
+  RestoredFile describe(ObjectId file, const ReadBack& read_back) const;
   void count(const RestoredFile& file);
 
   Context& context_;

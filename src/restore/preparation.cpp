@@ -41,13 +41,16 @@ bool wasMadeForFile(TargetObject& root, const Attributes& found, const RestorePa
 }
 
 // All else needs a look into the root. Returns the mode to give back, if it had to be opened to its owner.
-std::optional<uint32_t> openIfClosed(TargetObject& root, Staging& staging, bool first_attempt) {
+std::optional<uint32_t> openIfClosed(TargetObject& root) {
   const Attributes found = root.status();
   if (!isClosedToThisOwner(found) || enter(root, found, Entering::kReopen, found.uid) != Origin::kReopened)
     return std::nullopt;
-  if (first_attempt && staging.earlierRecord())
-    fail(Fault::kUnavailable, "the target was closed to its owner during this restore, and is now open: repeat it");
   return found.mode;
+}
+
+void closeAgain(Target& target, uint32_t mode) {
+  const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
+  if (root->status().mode == (mode | kUnfinishedMode)) root->adjust({.mode = mode});
 }
 
 // Nothing if the restore must stay out of it.
@@ -157,7 +160,9 @@ std::optional<uint64_t> tooLittleRoom(Target& target, const RestoreParameters& p
 
 namespace {
 
-void prepareAttempt(Repository& repository, Target& target, RestoreParameters& parameters) {
+// `unnoted_mode` is the one to give back to the root, from its reopening until a note has that.
+void prepareAttempt(Repository& repository, Target& target, RestoreParameters& parameters,
+                    std::optional<uint32_t>& unnoted_mode) {
   using namespace restoring;  // NOLINT(google-build-using-namespace)
   const SavedRoot saved = savedRoot(repository, parameters);
   const auto passes = static_cast<uint32_t>(parameters.wishes.order.size() + 1) * kPasses;
@@ -174,16 +179,24 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
     record.snapshot = parameters.snapshot.id;
     const bool first_attempt = !record.since;
     const std::unique_ptr<TargetObject> root = openObject(target, target.root(), FileType::kDirectory);
-    const std::optional<uint32_t> closed_mode = openIfClosed(*root, staging, first_attempt);
+    if (!unnoted_mode) unnoted_mode = openIfClosed(*root);
     std::set<Bytes> unused;
     Originals originals(parameters, staging, unused);
+    const auto note_mode = [&] {
+      if (unnoted_mode) originals.noteClosedMode(*root, *unnoted_mode);
+      unnoted_mode.reset();
+    };
+    if (unnoted_mode && first_attempt && staging.earlierRecord()) {
+      note_mode();
+      fail(Fault::kUnavailable, "the target was closed to its owner during this restore, and is now open: repeat it");
+    }
     const std::vector<TargetDirectory> quiet = quietViews(originals, *root, parameters);
     const Overwrite rule = originals.ruleFor(parameters.root, {}, *root, root->status());
     const bool begins = first_attempt && !parameters.began && parameters.shared.empty();
     const std::set<Bytes> ways = begins ? originals.lookAtWays(target) : std::set<Bytes>();
     const auto note_root = [&, found = rule == Overwrite::kNever ? Attributes() : root->attributes()] {
       if (rule != Overwrite::kNever && !hasUnfinishedMode(found)) originals.note(*root, found);
-      if (closed_mode) originals.noteClosedMode(*root, *closed_mode);
+      note_mode();
       for (const Bytes& note : ways) staging.addNote(note);
     };
     const bool began_by_record = parameters.began == record.since;
@@ -225,18 +238,26 @@ void prepareAttempt(Repository& repository, Target& target, RestoreParameters& p
   });
 }
 
-void prepareWithRoom(Repository& repository, Target& target, RestoreParameters& parameters) {
+void prepareWithRoom(Repository& repository, Target& target, RestoreParameters& parameters,
+                     std::optional<uint32_t>& unnoted_mode) {
   const RestoreParameters asked = parameters;
-  if (tolerate(Fault::kNoSpace, [&] { prepareAttempt(repository, target, parameters); })) return;
+  if (tolerate(Fault::kNoSpace, [&] { prepareAttempt(repository, target, parameters, unnoted_mode); })) return;
   restoring::insist(parameters, "remove old temporary files from",
                     [&] { restoring::stagingOf(target, parameters).removeAreasOfOtherAttempts(); });
-  prepareAttempt(repository, target, parameters = asked);
+  prepareAttempt(repository, target, parameters = asked, unnoted_mode);
 }
 
 }  // namespace
 
 void prepareTarget(Repository& repository, Target& target, RestoreParameters& parameters) {
-  restoring::onSoundTarget([&] { prepareWithRoom(repository, target, parameters); }, [&] { target.sync(); });
+  std::optional<uint32_t> unnoted_mode;
+  try {
+    restoring::onSoundTarget([&] { prepareWithRoom(repository, target, parameters, unnoted_mode); },
+                             [&] { target.sync(); });
+  } catch (...) {
+    if (unnoted_mode) std::ignore = restoring::catchTrouble({}, [&] { restoring::closeAgain(target, *unnoted_mode); });
+    throw;
+  }
 }
 
 void removeEarlierStaging(Target& target, const RestoreParameters& parameters) {

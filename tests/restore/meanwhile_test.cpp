@@ -87,6 +87,60 @@ TEST(RestoreMeanwhile, AChangeBeforeAnyStageIsKeptAndNamed) {
   }
 }
 
+// The directory is first closed to those whom the saved one shuts out, and gets the rest in the end. A sync lies before
+// each of the two, and may take any time.
+TEST(RestoreMeanwhile, AChmodDuringAnySyncIsKeptAndNamed) {
+  int syncs = 0;
+  for (bool has_come = true; has_come; ++syncs) {
+    simulate([&] {
+      Scene scene;
+      scene.site.filesystem.chmod(scene.make(kRoot, "d", FileType::kDirectory), 0750);
+      scene.backUp();
+      scene.restore();
+      scene.overwrite = Overwrite::kIfChanged;
+      scene.repeats_tasks = false;
+      scene.target->how.commits_apart = true;
+      ++scene.at({"d"}).attributes.gid;
+      scene.at({"d"}).attributes.mode = 0777;
+      std::string stage;
+      int left = syncs;
+      scene.before_stage = [&](Repeating&, const std::string& name) { stage = name; };
+      scene.target->during_sync = [&] {
+        if (stage.empty() || stage == "looking" || stage == "closing" || stage == "sorting" || left-- != 0) return;
+        scene.at({"d"}).attributes.mode = 0511;
+        scene.target->touch(scene.idOf({"d"}));
+      };
+      scene.restore();
+      has_come = left < 0;
+      if (!has_come) return;
+      EXPECT_EQ(scene.at({"d"}).attributes.mode, 0511U) << "sync " << syncs;
+      EXPECT_THAT(scene.remarks, testing::Contains(Pair(RestoreRemark::kKept, "d"))) << "sync " << syncs;
+    });
+  }
+  EXPECT_GT(syncs, 3);
+}
+
+TEST(RestoreMeanwhile, AFileThatIsTakenAwayAsItAppearsIsMadeOnceInEachPass) {
+  simulate([] {
+    Scene scene;
+    while (scene.site.filesystem.find(scene.make(kRoot, "taken"))->attributes.size == 0)
+      scene.site.filesystem.remove({kRoot, "taken"});
+    scene.backUp();
+    scene.repeats_tasks = false;
+    scene.target->how = {};
+    int deliveries = 0;
+    scene.target->before_call = [&] {
+      sleepFor(1us);
+      if (!scene.at({}).children.contains("taken")) return;
+      scene.target->erase(MemoryTarget::kRoot, "taken");
+      ++deliveries;
+    };
+    scene.restore();
+    EXPECT_EQ(deliveries, 2);
+    EXPECT_THAT(scene.remarks, ElementsAre(Pair(RestoreRemark::kFailed, "taken")));
+  });
+}
+
 TEST(RestoreMeanwhile, ALargeFileIsLookedAtAgainBeforeItIsReplaced) {
   simulate([] {
     Scene scene;

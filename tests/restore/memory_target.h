@@ -50,6 +50,7 @@ class MemoryTarget final : public Target {
   Throttle& throttle() override { return throttle_; }
   void sync() override {
     before_call();
+    during_sync();
     persist();
   }
   std::unique_ptr<TargetObject> open(const Handle& handle, FileType /*type*/) override {
@@ -96,6 +97,7 @@ class MemoryTarget final : public Target {
   std::map<ObjectId, Object> objects{{kRoot, {.attributes = {.type = FileType::kDirectory, .mode = 0755}}}};
   Habits how{.veils = true, .makes_files_in_veil = true};
   std::function<void()> before_call = [] { sleepFor(Duration(randomNumber() % 1000)); };
+  std::function<void()> during_sync = [] {};
   std::function<void(ObjectId)> after_read = [](ObjectId) {};
   std::function<void(Attributes&)> distort = [](Attributes&) {};  // what it makes of the attributes that it is given
   std::function<bool()> may_take_room = [] { return true; };      // whether a quota lets one more file have data

@@ -17,3 +17,17 @@
 | A mount, with nothing damaged | 8 and 12 s | 10 and 13 s |
 
 **Test.** `TargetPowerCut.OfOneOfTwoMetadataServersLeavesNoStepOfARepairToBeTakenForAUsers`, which failed before for the second server.
+
+## That sync undid a user's chmod
+
+**Found by** a trial of the fix. A data server stood still for 2 s while users closed their directories, and 256 of 900 were open again afterwards, with no remark. Through a mount it was older, and hit 32.
+
+**Cause.** The notes and their sync lay between the last look at a directory and the change of its rights: as it is finished, and as it is narrowed, reopened or taken over.
+
+**Fix.** The last look comes after the sync. Finishing only changes its order, since a step's note vouches for nothing that the look would call a user's change. Entering looks once more, and begins again if the rights have changed. Only leaving the call out would not do: the user's mode would count as the one from before, and be overwritten in the end.
+
+**Not covered,** by reading: a chmod to the very mode that the restore narrows the directory to passes for its own step, during that sync as after it.
+
+**Cost.** One more look for each directory whose mode is changed on entering.
+
+**Test.** `RestoreMeanwhile.AChmodDuringAnySyncIsKeptAndNamed`, which fails without either half.

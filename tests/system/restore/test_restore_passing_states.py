@@ -49,6 +49,74 @@ def test_a_user_restores_such_a_directory_in_order_and_repairs_it(plain, open_fo
         (back / "rest").unlink()
 
 
+def kill_traced(restore):
+    """Without their tracer its processes would go on."""
+    for pid in set(restore.pids()) - {restore.process.pid}:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    restore.kill()
+
+
+def closed_target(plain, open_folder, target, mode):  # noqa: F811
+    """The snapshot has `a/file`, and the target a file of its user's."""
+    back_up_as_nobody(plain, write(open_folder / "tree/a/file", b"saved").parents[1])
+    run("chown", "-R", "--reference", open_folder, write(target / "mine", b"mine").parent)
+    target.chmod(mode)
+    return target
+
+
+@pytest.mark.parametrize("mode", [0, 0o600])
+@pytest.mark.parametrize("closed", [".", "a"])
+def test_the_names_in_a_directory_that_stays_closed_are_checked_first(plain, open_folder, mode, closed):  # noqa: F811
+    back = closed_target(plain, open_folder, open_folder / "back", 0o755)
+    run(*plain.prefix, "mkdir", "-p", back / closed)
+    (back / closed).chmod(mode)
+    plain("restore", "latest", back, "--path", "a/file", *ONE)
+    assert ((back / closed).stat().st_mode & 0o7777, (back / "a/file").read_text()) == (mode, "saved")
+
+
+@pytest.mark.parametrize("mode", [0o311, 0o600])
+def test_a_full_disk_leaves_a_closed_target_its_mode(open_folder, plain, owned, mode):  # noqa: F811
+    disk = owned(Local, "tmpfs", open_folder / "disk").path
+    back = closed_target(plain, open_folder, disk / "back", mode)
+    room = os.statvfs(disk)
+    run("mount", "-o", f"remount,nr_inodes={room.f_files - room.f_ffree}", disk)
+    command = ("restore", "latest", back, "--path", "a", *ONE)
+    plain(*command, code=4)
+    run("mount", "-o", "remount,nr_inodes=1000", disk)
+    plain(*command)
+    assert (back.stat().st_mode & 0o7777, (back / "a/file").read_text()) == (mode, "saved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="known issue: an open run is examined before its target is reopened")
+def test_a_restore_goes_on_in_a_target_that_was_closed_while_it_stood(plain, open_folder):  # noqa: F811
+    back = closed_target(plain, open_folder, open_folder / "back", 0o755)
+    command = ("restore", "latest", back, "--path", "a", *ONE)
+    first = plain.start(*command, "--max-rate", 1)
+    first.wait_for("progress", lambda line: line["phase"] == "files")
+    first.kill()
+    back.chmod(0)
+    assert plain(*command, "--max-rate", 0, code=None).code in (0, 4)
+
+
+@needs_strace
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="known issue: the note of its mode goes before the directory is closed again")
+def test_a_kill_before_the_closing_and_a_lost_scratch_leave_a_directory_its_mode(plain, open_folder):  # noqa: F811
+    back, closed = open_folder / "back", write(open_folder / "tree/closed/first/file", b"saved").parents[1]
+    write(closed / "rest/file", b"saved")
+    back_up_closed(plain, closed, 0o300)
+    command = ("restore", "latest", back, "--in-order", write(open_folder / "order", b"closed/first"), *ONE)
+    # That directory gets its attributes after the last wave's clearing, and before the closing.
+    first = held(plain, log := open_folder / "trace", "fchmod", "delay_enter=600s", *command, "--scratch",
+                 open_folder / "lost", only=("-P", back / "closed/rest"))
+    wait_until(lambda: log.exists() and "fchmod" in log.read_text(), "the last attributes")
+    kill_traced(first)
+    plain(*command, code=None)
+    assert (back / "closed").stat().st_mode & 0o7777 == 0o300
+
+
 def project_of(file):
     return int(run("lsattr", "-p", file).stdout.split()[0])
 
@@ -59,10 +127,7 @@ def kill_while_in_project(repo, command, file, project):
         file.unlink()
         restore = held(repo, repo.folder / "trace", "linkat", f"delay_exit={seconds}s", *command)
         wait_until(lambda: not restore.running() or file.exists() and project_of(file) == project, "it", 240)
-        for pid in set(restore.pids()) - {restore.process.pid}:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-        restore.kill()
+        kill_traced(restore)
         if project_of(file) == project:
             return
         repo(*command)
