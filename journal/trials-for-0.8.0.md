@@ -73,3 +73,9 @@ Again more than half of the finds on fixes were made by them. The mends of those
 The bounds of the guest's test of restores to NFS were raised, from 6.5 and 10 requests for a file to 11 and 14.5. The old ones date from before restores built their trees out of sight. That is a weaker test, and the cost is among the known issues.
 
 Second readers found three changed checks looser than they need be. The judge excuses a server's whole run after any stall of about 2 s. The tests of a directory's new group do not see a deleted name that is shown without contents. The simulator lets a doubt last while its file has any note.
+
+| On the merged fixes | Result |
+|---|---|
+| Storms 9401 and 9402 on S3 | Both records held. In the first, a planted fault passed: its night had met a fault of the ledger, which excuses it. The plant now chooses another night, or none. |
+| The scripts of this round's first trials | 104 of 107. One asks for a list on a live CephFS, and one for errors in the rolling rescan, and neither happens any more. One stopped a process between `vfork` and `exec`, and waited for ever; that happened in two of three runs. |
+| The scripts of earlier rounds | One loses the answer to the first swap of a run's record, which now is the one without an id. It passes if it loses the second. |

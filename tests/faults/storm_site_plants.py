@@ -65,7 +65,8 @@ def overrun_a_deadline(checker: "Checker") -> None:
 @brings("gave up")
 def give_up_at_the_start(checker: "Checker") -> None:
     next(asked for asked in reversed(checker.requests("backup"))
-         if asked.get("starts_in_an_outage") and not may_be_new(checker, asked)).update(code=4, lines=[])
+         if asked.get("starts_in_an_outage") and not may_be_new(checker, asked) and not asked["struck"]
+         and not checker.met(asked, "ledger", "abort")).update(code=4, lines=[])
 
 
 @brings("haste")
