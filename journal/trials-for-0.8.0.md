@@ -67,12 +67,13 @@ All tests of stores and runs were shaken twice. Two of `test_completions.py` fai
 | The fixes for filesystems, rights and last copies | About 140 points where a run was killed as it published; about 50 nights of GlusterFS | Five, four of them made by the fixes. One lost data. |
 | The fixes for deadlines | 311 checked nights under faults | Eight, two of them made by the fixes. Three were older ways in which `--full` kept old contents. |
 | The fixes for restores | About 180 killed restores | Six, five of them made or widened by the fixes |
+| The mends of most of those finds, and of the sweep, outages and shortages | About 195 drawn episodes of `--full`; 62 nights with a large directory; 12 outages | Two, both older, and both open. A job that lacks memory dies without a word, too slowly for its supervisor to give up. And a change of the source's ids drops the list of a `--full`'s runs. |
 
-Again more than half of the finds on fixes were made by them. The mends of those finds have had no trial of their own, and those of the cache and of slow machines were only read.
+Again more than half of the finds on fixes were made by them: 11 of 21. The fixes of the cache and of slow machines were only read. Those of the windows, and the later ones of GlusterFS and mergerfs, have had no trial.
 
 The bounds of the guest's test of restores to NFS were raised, from 6.5 and 10 requests for a file to 11 and 14.5. The old ones date from before restores built their trees out of sight. That is a weaker test, and the cost is among the known issues.
 
-Second readers found three changed checks looser than they need be. The judge excuses a server's whole run after any stall of about 2 s. The tests of a directory's new group do not see a deleted name that is shown without contents. The simulator lets a doubt last while its file has any note.
+Second readers found four changed checks looser than they need be. The test of a night that waits for its last server waits one minute, and no longer ten. The judge excuses a server's whole run after any stall of about 2 s. The tests of a directory's new group do not see a deleted name that is shown without contents. The simulator lets a doubt last while its file has any note.
 
 | On the merged fixes | Result |
 |---|---|
